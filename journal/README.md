@@ -1,7 +1,7 @@
 # The journal
 
 One entry for each design decision: the problem, the options with their numbers, and what failed. Entries are history, and
-[the docs](../docs/architecture.md) describe the present. [The glossary](../docs/glossary.md) has the code's words, which they use.
+[the docs](../docs/architecture.md) describe the present. They use [the code's words](#words).
 [`bugs`](bugs) has an entry for each bug, and [outside-tests](outside-tests.md) counts them.
 
 ## Moving a group
@@ -16,6 +16,7 @@ One entry for each design decision: the problem, the options with their numbers,
 | [unfelt-steps](unfelt-steps.md) | How is a move set up and retired while its tables are never idle? |
 | [departures](departures.md) | Who can still touch an old copy, and how are they caught? |
 | [felt](felt.md) | What does a sale feel of its cold start, of new groups and of a flip? |
+| [foretold-flips](foretold-flips.md) | Why were orders slow long after a flip's stall, and what can be done before it? |
 | [crowds](crowds.md) | How does a flip get past a queue that no hold can drain? |
 | [slack](slack.md) | What if a failover falls in a flip? |
 | [catalog-pieces](catalog-pieces.md) | How does a router learn of DDL without reading the whole schema? |
@@ -45,9 +46,12 @@ One entry for each design decision: the problem, the options with their numbers,
 | [barrier](barrier.md) | How is a reader kept from seeing half of a commit? |
 | [cut](cut.md) | How do several stores show one moment? |
 | [joins](joins.md) | How does a statement run whose tables live apart? |
+| [stages](stages.md) | How could one statement write several stores? |
+| [still-refused](still-refused.md) | Why do `SERIALIZABLE` and stored code stay within one store? |
 | [keywords](keywords.md) | How does one parser read the SQL of four versions of PostgreSQL? |
 | [narrowing](narrowing.md) | How does a join fetch no more rows than PostgreSQL would read? |
 | [looks](looks.md) | When can a read do without the barrier or a cut? |
+| [tally](tally.md) | Can an order's page do without a cut? |
 | [foreign-keys](foreign-keys.md) | How is a foreign key enforced between stores? |
 | [parent-locks](parent-locks.md) | How does `FOR UPDATE` on a parent hold off its children in another store? |
 | [sessions](sessions.md) | What do migration tools and roles need after a split? |
@@ -61,10 +65,13 @@ One entry for each design decision: the problem, the options with their numbers,
 | [baseline](baseline.md) | What is later work compared with? |
 | [costs](costs.md) | What did the fixes of 0.3.0 cost? |
 | [first-figures](first-figures.md) | What did 0.1.0 measure, and which targets did it miss? |
+| [earlier-figures](earlier-figures.md) | What did the benchmarks and fault runs of 0.1.0 to 0.3.0 give? |
 | [whole-run](whole-run.md) | What does the benchmark measure, and how is it repeated on several machines? |
 | [checkouts](checkouts.md) | How is the hot-row path shown to suit checkouts that nobody tuned it for? |
 | [round-trip](round-trip.md) | How does one machine get a network's round trip? |
 | [proxy](proxy.md) | What does a router cost a small query? |
+| [statement-costs](statement-costs.md) | Where does an ordinary statement's CPU go? |
+| [plain-or-code](plain-or-code.md) | What must a call of dynamic SQL cost? |
 | [every-statement](every-statement.md) | Which statements are slowest through a router, beside one PostgreSQL? |
 | [ordinary-round-trips](ordinary-round-trips.md) | How many round trips do a batch of writes and a checkout without rivals need? |
 | [hot-rows](hot-rows.md) | How do thousands of orders a second share one stock row? |
@@ -72,22 +79,30 @@ One entry for each design decision: the problem, the options with their numbers,
 | [rehearsals](rehearsals.md) | How can any checkout be answered early, and still get PostgreSQL's answers? |
 | [triggers](triggers.md) | How do a hot table's own triggers fire in a batch? |
 | [order-costs](order-costs.md) | Where do a batched order's round trips and CPU go? |
+| [company](company.md) | How do a crowd's orders share their trips and batches? |
+| [sale-day](sale-day.md) | What limits a sale day, and a flip in it? |
 | [queue](queue.md) | How do batches keep their pace through a cold start, a schema change and a flip? |
 | [rush](rush.md) | What makes a sale stall at its start, at a failover and as it sells out? |
 | [blind-deferral](blind-deferral.md) | Why is a write deferred only while its transaction reads nothing? |
 | [branches](branches.md) | How does an update stay deferred across real inserts, reads and savepoints? |
+| [habits](habits.md) | How is a checkout batched whose inserts have triggers, policies and functions? |
 | [tickets](tickets.md) | Does the queue of hot rows keep an update a mutex? |
 | [outsiders](outsiders.md) | How is a direct client's lock on a hot row told from a foreign key's check? |
 | [no-failed-orders](no-failed-orders.md) | Where can a `40001` come from with no fault, and which of those did a sale meet? |
 | [lockers](lockers.md) | What can be done for clients that lock the hot row? |
 | [holders](holders.md) | How fast can checkouts be that lock the hot row? |
+| [licences](licences.md) | How can a row be handed on before its order is decided, and P6 still hold? |
 | [loans](loans.md) | Can a checkout that needs the hot row's value keep up with one PostgreSQL? |
+| [strides](strides.md) | Can fired updates share a statement? |
+| [trips-ahead](trips-ahead.md) | Can a borrower's row be spared the trips that its client did not make? |
 | [guests](guests.md) | How do amendments and restocks keep out of a sale's way? |
 | [allotments](allotments.md) | Can a blind update be answered with no trip to the store? |
 | [small-pools](small-pools.md) | Why did a small sale stall on a stock PostgreSQL? |
 | [written-once](written-once.md) | Which logic was written twice, and why do calls to a coordinator not use gRPC? |
 | [scale](scale.md) | What gave way at scale, and in what order? |
 | [many-routers](many-routers.md) | What does a store pay for each router, and what happens in an overload? |
+| [routers-on-machines](routers-on-machines.md) | Does throughput grow with 25 routers on machines of their own? |
+| [peak-day](peak-day.md) | Does the peak day hold on separate machines? |
 
 ## Faults
 
@@ -100,6 +115,7 @@ One entry for each design decision: the problem, the options with their numbers,
 | [control-restart](control-restart.md) | How does a control member return with an old or empty disk? |
 | [checker](checker.md) | How are the promises checked from outside? |
 | [generators](generators.md) | Do the random tests find the bugs that they once missed? |
+| [outside-record](outside-record.md) | Did a sale day keep the promises under faults? |
 | [fault-runs](fault-runs.md) | Which fault runs were made, and with what result? |
 | [signals](signals.md) | How is a commit kept from showing when a signal ends its wait for the standbys? |
 | [unlogged](unlogged.md) | How do unlogged tables outlive their primary's restart? |
@@ -116,12 +132,51 @@ One entry for each design decision: the problem, the options with their numbers,
 | [standing](standing.md) | How does a team learn what its checkout costs on a hot row, and what to change? |
 | [operators](operators.md) | What do `status`, `check` and `suggest` tell, and how do they know? |
 | [backup](backup.md) | How are all stores backed up at one moment? |
-| [feeds](feeds.md) | How does logical replication follow a flip? |
+| [feeds](feeds.md) | How does logical replication follow a flip and a failover? |
+| [no-restarts](no-restarts.md) | How do the stores and the secret change under load? |
+| [release](release.md) | How does a split end for one team? |
+| [trial](trial.md) | How can a team know which reads a flip would slow? |
 | [recovery](recovery.md) | How are all stores restored to one point in time? |
 | [standby-reads](standby-reads.md) | How can a standby answer as the primary would? |
 | [roll](roll.md) | How is a store told from another database of the same name? |
 | [upgrades](upgrades.md) | How does a running cluster get a new store format? |
+| [earlier-releases](earlier-releases.md) | What did 0.1.0 to 0.3.0 change, and how does one upgrade from them? |
 | [privileges](privileges.md) | How much privilege does cleave need? |
 | [teams](teams.md) | How does a team move its own group without the cluster's secret? |
 | [systemd](systemd.md) | Do the units work under a real systemd? |
+| [manual](manual.md) | What misled a new reader of the manual, and what did it leave out to stay short? |
 | [test-queue](test-queue.md) | How do all the tests run in a quarter of an hour? |
+
+## Words
+
+The code, the metrics and these entries use the words of [the glossary](../docs/glossary.md), and these as well. Some are older names that stored objects keep.
+
+| Word | Meaning |
+| --- | --- |
+| crossed, joined, watched, queued | A table's marks: its users need the barrier, the gate or the queue |
+| cutover | Flip. One is *imminent* while routers get ready for it. |
+| departure | A store's record of the relations that a flip has taken from it |
+| era | Decision epoch |
+| flight | Pipeline |
+| grant | Lease |
+| guard | The fence's check |
+| look | Optimistic read |
+| member | Any process in the cluster file; a deferred transaction in a batch |
+| order | A job: what a command has asked a mover to do |
+| outsider | A session whose locks no queue hears of |
+| part | Participant |
+| passage | One wait at the barrier |
+| pattern, shape | A statement without its values and comments |
+| peer | Follower |
+| pin | Pinned connection |
+| ranked | Said of a branch, which is finished in ticket order |
+| rider | A holder's insert that cannot fail, and is sent with the commit |
+| roamer | A statement that may lock any row of a hot table |
+| shell, seal | Placeholder, read guard |
+| sight | What a borrower is shown |
+| stamp | A trigger that only gives columns the time |
+| stand-in | Key trigger |
+| steady table | One that checkouts do not write, and that seldom changes |
+| step | In a plan, a rewrite or a refusal before the statement runs |
+| strategy, path | How a router runs a statement, and a commit |
+| stream | Relay |

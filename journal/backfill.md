@@ -94,6 +94,55 @@ Index builds waited for the throttle, which times the source, though they run in
 took 14-18 s in place of 20-28 s. But that was on three cores for both stores, and the writers' p99 rose from 21-41 ms to 173-496. So they go at once only if the target has no clients, and either is
 another machine or has let the throttle open fully.
 
+## Idle cores
+
+A probe is slow only once the cores are full, so the governor never ran over two chunks, on any machine. It now reads `/proc/stat` through each store that has clients, for the cores
+in that backend's affinity, and keeps a quarter of them idle. The share doubles until it first hurts. Index builds and the scan for stale rows take their parallel workers from it.
+Giving the bulk backends a low priority was not tried: one that is put aside with a lock on the log would stall every commit.
+
+On busy cores the quiet time varied from 2 to 14 ms between samples, and one lucky sample held the copy at a tenth for ten seconds. So it is now the median of three, and one window that is a little slow only stops the growth.
+
+`BenchmarkBackfillUnderWrites`, 5 million rows under 10,000 writes a second, on 32 cores with both stores on one disk, alternated:
+
+| | Copy, s | Check, s | The writers' p99, ms |
+| --- | --- | --- | --- |
+| Logical replication | 28.6; 24.6 | 2.3; 2.7, at rest | 9; 9 |
+| cleave | 11.2; 14.1 | 3.0; 2.9 | 21; 42, from 6; 8 |
+| cleave, with a uuid key | 19.4 | 4.6 | 24 |
+
+The host took 38 CPU seconds from each of cleave's last two runs, and a third run of logical replication passed its time limit. The cores had room for eight chunks throughout, and the shared disk's commits held the rows to about two.
+So the copy is 2.2 and 1.6 times as fast, and **the writers feel it more.**
+
+With the target's data in memory (`-follower-dir`), on a quiet host:
+
+| Seconds to copy and to check | Logical replication | cleave | Times as fast | cleave's writers' p99, ms: before; during |
+| --- | --- | --- | --- | --- |
+| A serial key | 30.0 + 2.3 | 9.8 + 2.0 | 2.7 | 5; 15 |
+| The same | 20.0 + 2.0 | 9.9 + 7.2 | 1.3 | 5; 13 |
+| A uuid | 38.1 + 2.4 | 12.4 + 7.9 | 2.0 | 6; 11 |
+
+Logical replication left the p99 as it was. So the shared disk is only part of the harm, and how the rest divides among capture, the relay and the copy is not known. The two slow verifications
+were not traced. In a slow one on four cores, single slow windows kept the share under one.
+
+## Beyond memory
+
+`-uncached` drops both stores' files from the kernel's cache every 2 s. The first such run, of 50 million rows with 1 GB of buffers, did not end. A million keys had been parked during the index builds, and one
+statement deleted their rows at a read of the disk each, no faster than the writers parked more. The rest was then settled in the relay's turn, which stood still for 90 s before the run was stopped.
+Those keys are now settled by eight workers, in rounds, until few are left.
+
+The largest runs had rows of 52-60 bytes and three indexes, under 10,000 writes a second. Both stores and the load shared four cores and a busy disk, so the share stayed near one. Single runs:
+
+| Rows | Copy, s | Verify, s | Longest snapshot, s | The writers' p99, ms: before; during |
+| --- | --- | --- | --- | --- |
+| 5 million | 24 | 5 | 0.1 | 11; 48 |
+| 50 million | 246 | 63 | 0.2 | 22; 438 |
+| 5 million, uncached, with 100 MB of buffers | 33 | 7 | 0.3 | 173; 1,106 |
+| 50 million, uncached | 397 | 197 | 3.5 | 16; 17,700 |
+| 30 million with a uuid key, uncached, beside another cluster | 353 | 152 | 2.3 | 228; 33,800 |
+
+Ten times the rows took 10.5 times as long in memory, and 14.6 times beyond it. The two uncached runs with a serial key are from before the replay was paced, and before a moved row was looked up only once.
+**Beyond memory the writers fell many seconds behind.** Their own reads and the relay's met on one disk, and the relay is not throttled; how much the copy added was not separated. 200 million rows have not been run.
+
 ## Disks
 
 No SQL function gives a disk's free space, and only a managed store has a supervisor that could. `COPY FROM PROGRAM 'df'` serves both kinds, and a move has a superuser anyway.

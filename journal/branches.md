@@ -12,6 +12,8 @@ A deferring transaction is right if it is as though sent whole at its commit. So
 | A query of other rows | The batch locks the hot rows, runs it again and compares. A reader and a writer of one table never share a batch. |
 | An insert that is rolled back to a savepoint | Its success said that keys were free and parents there. Those become such queries. |
 
+Most such inserts [have since been deferred](habits.md), and branches serve the rest.
+
 ## The roofline
 
 Orders that share a row form chains. With two of 300 Zipf products in each, the hottest row has 30% of the orders, and I take the longest chain for 36%.

@@ -17,6 +17,33 @@ five stages, each by one transaction that is sent once. What a table shows of an
 
 Checking 30,000 orders took 2.1 s, reading the record and the data included.
 
+## What it requires
+
+- **P1:** The final data has every acknowledged write, and all that a read showed. No id is given twice.
+- **P2:** It has the direct writes that a store accepted, and no others. The accepting store changes only in a flip.
+- **P3:** An order's tables agree, stock adds up, and no read after an acknowledgment sees part of it.
+- **P4:** A read sees every write acknowledged before it, and a join one version. "Sold out" was true, and no two orders locked the same stock.
+- **P5:** A flip that meets the loss of at most one node stalls for at most 2 s. With no fault, no write takes longer.
+- **P6:** Once any client has seen a stage of an order, no later statement sees an earlier one.
+- **P7:** No orphan exists, and foreign keys refused exactly what they had to.
+
+After `08007`, or a connection lost in the commit, a write must be there whole or not at all, and whole if the message says so. After any other error it must not be there.
+Times are compared only within one generator's record, so clocks need not agree. `shop run` applies P5 throughout, unless you pass `--cutovers=false` or give `check` a [fault log](../docs/fault-tests.md#on-your-own-machines).
+
+## The loads
+
+| Load | One arrival |
+| --- | --- |
+| `flash`, `uniform`, `one-product` | A checkout of 1-3 lines: of 300 products (Zipf 1.0), or of any. Or one of product 1. |
+| `cancel`, `fulfil` | Cancels an order in all three groups; or pays and then ships it, in two commits. |
+| `read-back`, `follow`, `chase` | Reads in each group an order that another router has just acknowledged, the newest one, or those being committed. |
+| `join-key`, `join-newest` | Joins three groups, for one order or the newest 20. |
+| `delete-race`, `break-key` | Deletes a customer during its order; inserts an orphan or deletes an invoiced order. |
+| `point-read`, `revise` | Reads or updates a padding row. |
+| `transfer`, `audit` | Moves an amount between two groups' padding rows, or adds them up at `REPEATABLE READ`. |
+| `job`, `slow`, `migrate` | Takes a row with `SKIP LOCKED`; stays open for up to 300 ms; adds a column. `shop peak` [mixes them all](../docs/scale.md), as `--load peak=RATE` does without `migrate`. |
+| `direct` | Writes straight to a `--store`, which should mostly fail. |
+
 ## Does it catch anything?
 
 The tests plant 28 faults in a real record or its data, and three in a live database. As a test of the traffic, a build

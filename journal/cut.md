@@ -78,3 +78,21 @@ Afterwards, with other changes too, it had 246-277 in three. Three other designs
 - **Hold back `COMMIT PREPARED` and not the decision.** With several deciders, each one's snapshot depends on the others'.
 
 A join by key cannot come within twice one PostgreSQL's time while a store evaluates it. It takes the client's round trip, one to fetch and one to evaluate, against one.
+
+## Parties
+
+A sale day of 5,000 orders a second has 1,000 order pages. Each took nine flights on three connections of its own, to begin, import, lock, compare its stamp, fetch, evaluate and end.
+The stores' logs gave it about 1.2 ms of statements, of which the stamps were 0.8 and its rows 0.45. After a flip's stall every waiting page took its three connections at once.
+
+Pages that wait for the same cut would get the same snapshots, locks and stamps. So the first runs its own statement, and then the others' in its transactions, in one pipeline for each store and step.
+With 370 pages a second beside a small sale, no statement of theirs was left among the stores' 25 dearest, where the stamps had been fourth, sixth and eleventh.
+
+| Option | Verdict |
+| --- | --- |
+| The host goes first, as any lone join | Chosen. It makes the plan and every check, and no companion's error can fail it. It costs the party two flights. |
+| All in the same flights | Not built. It needs a plan before anyone runs, and there is none just after a flip, when the crowd is largest. |
+| Leave the busy decider's gate open, and check afterwards that no later commit shows elsewhere | Not built. It would have to hold in the 3 ms between two batches, and needs a new model. |
+| Space the barrier's rounds for lone reads | Not built. At 500 reads a second on a router, a gap of 2 ms would merge only a sixth of them. |
+
+A wrong guess: that a plan which often misses would give up its glances. Those that come during another's cut all hold, and a run that held at its third try counted as a success.
+So 528 held beside 783 that did not, each dearer than a party's share. Every glance that fails now counts.

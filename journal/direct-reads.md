@@ -23,10 +23,11 @@ so the invalidation waits until the command ends. A row of `pg_attribute` or `pg
 | Opening the TOAST table used the pending one up | It gets a decoy too. |
 | DDL hears of it with the table open | An event trigger makes another. |
 | So do `ANALYZE`, `REINDEX` and `CLUSTER`, which fire none | They are admitted only as a whole transaction. |
-| A standby and a read-only transaction cannot write | Refused, unless the login role cannot read the table by any of its roles. That spares monitors. |
+| A standby and a read-only transaction cannot write | Refused. Roles with no `SELECT` were spared at first, but a later `GRANT` of a role reaches no relation cache and fires no event trigger. Monitors mostly want sizes, so those are now read from the files, with no table opened. |
+| A suspended portal's command has not ended when a `COPY` follows it with no `Sync` | It leaves a cursor on `cleave.tripwire`, and a decoy for that. An open table is rebuilt when its invalidation is heard, so the tripwire's handler runs as the `COPY` ends, and fails it. |
 
-Two cases were found by reading and stay: such a role is later made a member of one that may read the table, while its connection lasts; and a simple-protocol `COPY` follows at once on a suspended
-portal whose last row opened that table. And version 18's `pg_get_sequence_data`, which `pg_dump` uses, still shows a placeholder's own state: a function that returns a record takes no body.
+The handler cannot tell that its portal has a limit of rows, and refusing every look by the extended protocol would stop an ORM's check of its schema. Hence the tripwire.
+Version 18's `pg_get_sequence_data` returns a record, and the planner inlines no such function, so it swaps names with a helper.
 
 **The handler is volatile SQL.** It runs wherever a table is opened. Logical decoding has no snapshot there, so a stable SQL function crashed the WAL sender, and PL/pgSQL raises an error.
 But a volatile one advances the command counter, in the middle of whatever command opens the table. To see what that breaks, PostgreSQL's regression tests ran with

@@ -1,4 +1,4 @@
-# Feeds over a flip
+# Feeds over a flip and a failover
 
 ## The problem
 
@@ -10,7 +10,7 @@ None was measured; they differ in what can go wrong.
 
 | Option | Verdict |
 | --- | --- |
-| Routers speak the replication protocol, and stitch the stores' streams | Readers would do nothing. But positions, relations' OIDs and transaction ids all need translating, and slots need a home that outlives stores. Not built; it is the only design that would also hide a failover. |
+| Routers speak the replication protocol, and stitch the stores' streams | Readers would do nothing. But positions, relations' OIDs and transaction ids all need translating, and slots need a home that outlives stores. Not built. |
 | Readers subscribe to both stores beforehand, and the flip swaps the publications' tables | Order holds only if the stall waits for their confirmation, which `pg_recvlogical` sends every 10 s. |
 | The new slot has another name until the old one has been read | Chosen. Order needs no timing, the stall gains one `setval`, and every step can be repeated after a crash. The reader must act once for each flip. |
 
@@ -23,5 +23,28 @@ The old owner drops the tables from its publications when it retires its copy. T
 
 ## Failovers
 
-Not built. PostgreSQL 15 and 16 cannot keep a logical slot on a standby. From 17, `sync_replication_slots` needs `hot_standby_feedback`, which holds back the pruning of hot rows, and
-`synchronized_standby_slots` waits for all that it names and not for a majority, so one lost standby would stop the feed.
+A failover lost the store's slots, so every reader had to copy its tables afresh. Two things are needed: a slot on whichever standby wins, and a reader that is not ahead of it.
+
+| For the reader | Verdict |
+| --- | --- |
+| `synchronized_standby_slots` | Only from version 17, and it waits for all that it names, so one lost standby would stop the feed. |
+| Nothing | With the hold taken out, `feeds-outlast-a-failover.py` fails for both readers: they get a commit that no standby had. |
+| A router compares each message's position with the standbys' | A transaction's changes have earlier positions than its commit, so they would pass. |
+| **A router passes on what it has read only after a later replicated write** | Chosen. It parses nothing, and works for any plugin. It costs one such write for up to 8 MB, and four a second while idle. |
+
+| For the slot | Verdict |
+| --- | --- |
+| `sync_replication_slots` | Only from 17, and it needs `hot_standby_feedback`, which holds back the pruning of hot rows. |
+| Write the slots' files at the promotion | PostgreSQL reads them only when it starts, which would pass the promised 2 s. |
+| Copy each slot to each standby | Every new slot, and so every flip, would restart the standbys. |
+| **One slot that stays behind all others, copied and moved on after a promotion** | Chosen. A standby restarts once. The primary's own keeps the catalogs' old rows, so no feedback is needed. Each node decodes the log about three times over, without its rows; that was not measured. |
+
+Making every slot again would have turned a direct reader's error into a silent gap, so only those whose last reader came through a router are kept.
+A direct reader that comes and goes between two of the primary's looks, a second apart, is not noticed if the slot has had a routed one.
+
+From version 16 a standby with a logical slot does not start without `hot_standby`, which is how a node used to start for its own promotion. That was found in PostgreSQL's source.
+
+## Publications of all tables
+
+PostgreSQL publishes every logged table with a user's OID. Giving cleave's tables OIDs below 16384 would hide them, but outboxes are made at run time, and `pg_upgrade` and dumps would lose them all.
+So the publication is changed instead, in the transaction that makes cleave's schema. It becomes a list of schemas, which locks no table. Only a schema that a group leaves becomes a list of tables.

@@ -4,7 +4,7 @@
 
 Flips, new catalogs and the cold start made nine tenths of a sale's slowest orders. The aims were a sale day with a p99 of 100 ms through a whole split,
 at 5,000 orders/s on one machine and at 2,500 with a round trip of 1 ms; flips and a cold start at most 50 ms over the steady p99; and a stall of 50 ms.
-**None of them is met.** New groups are no longer felt, and the cold start is shorter. A flip is felt much as before.
+**This work met none of them.** New groups are no longer felt, and the cold start is shorter. [Foretold flips](foretold-flips.md) takes up what a flip still cost.
 
 Each order's time from pgbench's log was set against the times of the commands. Go's execution traces of a router and the coordinator gave every wait with its stack,
 and `log_min_duration_statement` the stores' side. Figures are single runs on 32 virtual cores with 768 clients unless they say otherwise. Other work landed between
@@ -60,8 +60,6 @@ meet on a crowded router are deferred, which claims their table's `xmin` for bat
 | --- | --- |
 | Let deferred orders live through a flip, and hold only their batch | Not built. `billing` is an order's last statement, yet its flip waits 44 ms against 47: the wait is for commits, and the batches under way must still end. That bounds the gain at about 20 ms of 110. A day's amendments really write all three groups, and must drain anyway, so there it gains nothing. It would have to carry row names, digests, disturbances, loans and the queue's row versions between stores. It is what clients that pause inside an order need. |
 | Hand over beside the drain, in a transaction that commits after it | Not built. A paused mover would hold the lock that a rescue needs. |
-| Keep the old owner's plans when no direct client is connected | Not built, and the likeliest next gain. The fence and the old copy's retirement each drop every plan in that store, which is much of the drain, the hand-over and the held orders' delay. `nextval` would have to be guarded from before the hold. |
-| Have a pool grow by one connection at a time while others come back | `experiments/flip/slow-pool-growth.patch`. Flips leave the day with 625 backends, each of which cost about 45 ms to warm. On four shared cores it had 105 backends and not 142, but a p99 of 1,067 ms and not 677. That is one noisy run each, so it is left out. |
 
 ## Wrong guesses
 

@@ -93,7 +93,7 @@ The spread is wide because the p99 is mostly between 85 and 115 ms all the way f
 | Checkout with no hot rows, on separate machines | As many orders as the unsplit store | Met |
 | Point reads through a router | Twice PgBouncer | Met |
 | | 0.6 times direct; no more CPU a query than PgBouncer | **Missed** |
-| A join by key | At most 3 times the unsplit latency | [At the line](../docs/benchmarks.md#reads-across-stores): 3.05 times under load |
+| A join by key | At most 3 times the unsplit latency | [At the line](earlier-figures.md#reads-across-stores): 3.05 times under load |
 | What cuts cost orders | At most 5% | **Missed:** 0-23%. A join by key takes no cut. |
 | What the barrier adds | At most 2 round trips | **Missed:** three, and the rest of a commit. None for an unlocked row read by key. |
 | Peak day: 420 tables, 12,000 connections | 55,000 transactions/s at a p99 of 100 ms | [Carried](scale.md#the-two-peak-days), but the p99 is **missed** |
@@ -151,7 +151,7 @@ The journal has the other runs: [outbox](outbox.md), [backfill](backfill.md), [v
 
 ## Point reads: CPU
 
-The method is in [the benchmarks](../docs/benchmarks.md#point-reads).
+The method is in [the benchmarks](earlier-figures.md#point-reads).
 
 | µs of CPU for each | In the router | In PgBouncer | Whole machine: direct, router, PgBouncer |
 | --- | --- | --- | --- |

@@ -108,9 +108,9 @@ and grew. It now extends the pace of the running batch. With both changes it fir
 
 On four separate machines, with 140 tables at 41,200 rows/s, a flip was asked for after the move had been paused for three minutes. It first estimated
 69 s and went through in 34 s, and stalled nobody meanwhile. Its slowest client took 115 ms, against 88 ms with no flip. In the runs that
-[the docs](../docs/benchmarks.md#flips) give, the bottleneck was the last drain.
+[the docs](earlier-figures.md#flips) give, the bottleneck was the last drain.
 
 ## Fifty flips of 140 tables, with 0.1.0
 
-[The benchmarks](../docs/benchmarks.md#flips) have their stalls. The stores had three nodes. On the separate machines 55,000 rows a second were offered, and
+[The benchmarks](earlier-figures.md#flips) have their stalls. The stores had three nodes. On the separate machines 55,000 rows a second were offered, and
 39,600 written. With no flip, the slowest client waited 39 ms on the one machine and 30 ms on the separate ones.

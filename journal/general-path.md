@@ -68,6 +68,45 @@ For the write by key, three other designs lost on paper. With no condition, a ch
 `FOR UPDATE`. A `SELECT ... FOR NO KEY UPDATE` ahead of it takes the row before the fence, and shows in errors and in `pg_stat_activity`. The condition needed a stricter
 `cleave.has_ended`: a probe comes before the statement's snapshot, and a condition after it.
 
+## Less work under the lock
+
+Besides [what every statement gained](statement-costs.md), three later changes shorten the hold.
+
+| Change | Gain | Cost |
+| --- | --- | --- |
+| A read goes in the flight of the deferred updates that it needs. | 1 R of the mutex's 11, so its best ratio is 0.70. With R = 4 ms it went from 40-46 orders/s to 51-55. | A read that proves to have needed a barrier runs twice. |
+| Deferred updates check each table once, by a digest that is made when the check is planned. | 1.2-2 ms of the backend to 0.5 | None |
+| A store is told the transaction's time ahead of the lock. | 0.2 ms | None |
+
+With eight clients on three saturated cores, in two alternated runs, the long checkout went from 95-101 orders/s at 43e2907 to 134, and the mutex from 85-112 to 124-138.
+The router's CPU for a long one fell from 5.0-5.1 ms to 3.5-3.6, and the backends' from 9.0-9.9 to 7.0-7.2. What is left is flat: no query takes over 8% of the stores' time.
+
+| Orders/s | One PostgreSQL | Split, at 43e2907 | Split, now | Ratio | Before a split | Ratio |
+| --- | --- | --- | --- | --- | --- | --- |
+| Long: 24 clients, 32 cores, no delay, alternated runs of 2 s | 700, 617, 659 | 233, 211, 179 | 214, 222, 194 | 0.32 | | |
+| Mutex, the same | 927, 868, 976 | 291, 295, 226 | 375, 346, 300 | 0.37 | | |
+| Long: 12 clients, three cores, R = 4 ms, runs of 6 s | 57, 64 | | 23, 30, 26 | 0.44 | 27, 32 | 0.49 |
+| Mutex, the same | 84, 105 | | 53, 55, 51 | 0.56 | 70, 66 | 0.72 |
+
+**With idle cores the mutex has gained a quarter, and the long checkout nothing.** The builds also differ in the queue and the barrier. The long one waits for cores to wake. A router that spins for up to 2 ms on the sockets of a holder with four rivals
+gave it 223-287 orders/s against 186-242, for a quarter more of the router's CPU. That was measured only with cores to spare, and is kept as `experiments/reads/stay-awake.patch`, on e7432db.
+
+Before a split, at R = 3 ms on three cores with one node, single runs of 3-4 s gave these ratios: the mutex 0.80, `RETURNING` 0.83, `FOR UPDATE` 0.76, reading back 0.85 and **the long checkout 0.59**.
+The routers had 16 clients and the store alone 12, which flatters them, as the long one's roofline of 0.55 shows.
+
+## Two applications
+
+Each ran on three shared cores, with one node to a store, in runs that alternated between the two versions. Both versions' data then passed their checks: TPC-C's conditions, and for Vendure a payment and three units for each acknowledged order.
+
+| | Direct | Through a router | Split |
+| --- | --- | --- | --- |
+| TPC-C with one warehouse and four clients, tpmC in 4 s, at ba62834 | | 8,276, 8,310, 9,740 | 4,523, 4,991, 5,551 |
+| The same at f627687 | 20,232, 24,199, 28,469 | 7,586, 9,506, 9,695 | 4,983, 6,539, 6,998 |
+| Vendure with four shoppers, a checkout's median in s over 16-28 orders, at ba62834 | | 1.41 | 1.65, 2.26 |
+| The same at f627687 | 1.15 | 1.57 | 1.98, 2.20 |
+
+**Only split TPC-C shows a gain**, of 10-40% in each pair. Vendure is bound by Node on those cores. A quarter of its stores' time goes into `cleave.hold_tables` and `cleave.has_traces`, which its joins call 140 times for a checkout.
+
 ## Not built
 
 | Step | Would save | Why not |
@@ -78,11 +117,12 @@ For the write by key, three other designs lost on paper. With no condition, a ch
 | A lone write in one flight, of two statements | 1 R of 4 | Every write sent to a dead primary would be in doubt, where now it runs again. Marks and the schema can change while it waits for a lock. [It was once so](commit-step.md). |
 | The same in two flights, with `Flush` and `Sync` for `BEGIN` and `COMMIT` | 15 µs of the store's time | Only `COMMIT`'s tag tells a cancel that came too late from one that did not. So a lone write is still six statements. |
 | No schema check after a read in a block | 8 µs | Its answer would reach the client [before a migration is noticed](overtaken-statements.md). |
+| A holder's early inserts run at once, with no rehearsal | 12% of the stores' time, and nothing under the lock | Deferring them is what lets a crowd wait with no connection. It would take the pools from the orders for other rows. |
 | A holder that is far back in line leaves its other rows to others | 4%, in a simulation of the line | Holders would no longer be served in order of arrival. |
-| Deferred updates go in the flight of the query that needs them | 1 R of the mutex's 11 | Nothing is against it. A statement that starts over must then bring them along. |
 
 ## Wrong guesses
 
 - That the next holder was already waiting in the store. That held only for a transaction of one row.
 - That the read of its own order's lines needed no listing any more. The join compiler had made the `count(*)` a scan of a made-up table, every answer was right, and only the trace showed it. A test now checks that it does not wait.
+- That the read went behind the updates once its test passed. The shop's stock table has a trigger and a key to another store, which ruled it out, and only the stores' logs showed that. No test counts that round trip.
 - That an update which counts no row has done nothing. A `BEFORE` trigger can write and then skip its row, so such tables wait for the barrier.

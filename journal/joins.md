@@ -99,6 +99,17 @@ foreign key to vouch for the join.
 - **Planted faults.** The random test fails on its first seed when a filter is pushed to the nullable side of an outer
   join, or through a `LIMIT`. The race test finds an order without its payment when the cut is skipped.
 
+## What a join by key costs
+
+The aim was twice one PostgreSQL's time. The floor is three: the client's round trip, one to fetch and one to evaluate. Only an executor in the router could do without the last, and it would have to imitate PostgreSQL.
+
+Over loopback the limit is CPU. With two clients on two busy cores, a join of two rows took 1.44 ms against 0.15, in one run: 345 µs of the router and 610 of the two stores, their upkeep included, against 83.
+Each store runs a lock, a stamp of 93 µs, a fetch of 53 and a second pass of 39-53, and one evaluates in 28. [Looks](looks.md), [parties](cut.md#parties) and [tallies](tally.md) are the designs that were built. **The aim is missed.**
+
+Inside a transaction, the query that locks the tables and looks for traces of unseen DDL took 330-355 µs in each store. Such a join now compares a stamp too. A failed lock would fail its transaction, so a stamp is kept for each role,
+and only if that may read the whole tables. In three alternated runs, five joins cost the stores 3.6, 3.3 and 4.7 ms against 6.1, 6.7 and 8.9, and took 8.8, 7.8 and 13.5 ms against 12.1, 12.8 and 19.9.
+The versions of the event triggers' rows would be a cheaper stamp, but would miss an `UPDATE` of `pg_attribute`.
+
 ## Still open
 
 - A correlated subquery over fetched rows is quadratic.

@@ -41,5 +41,5 @@ nobody having seen an error.
 
 ## The cost
 
-Every router writes to every store about eight times a second, and a dead router delays the next schema change or first
+Every router writes to every store about eight times a second, [unless a coordinator does so for all](many-routers.md#leases), and a dead router delays the next schema change or first
 mark by one lease, 660 ms.

@@ -1,7 +1,7 @@
 # Can a checkout that needs the hot row's value keep up with one PostgreSQL?
 
 Most real checkouts lock their stock, or read it from the update. As [holders](holders.md) they kept the row through two replicated writes, and ran at 0.26-0.32 of one store's rate.
-The aim was 1.0, with no delay and at a round trip of 1 ms. **It is missed.**
+The aim was 1.0, with no delay and at a round trip of 1 ms. This is the first design, which missed that. [Its trips were then moved](trips-ahead.md) out of the row's way.
 
 ## The design
 
@@ -10,7 +10,7 @@ It also returns the columns that the statement has read. The batch compares them
 Nothing rests on the queue's memory, and a direct writer or a second queue costs only a `40001`.
 
 A row is handed on at `COMMIT`, and not [at the write](holders.md#handing-the-row-on-at-the-write), where one rollback failed 50 orders. Anything but a plain success makes the borrower a holder, so PostgreSQL
-itself gives each miss and each error. A borrower sees its predecessors about one batch before other connections do, which is [an open bug](bugs/borrower-sees-an-order-that-others-miss.md).
+itself gives each miss and each error. A borrower sees its predecessors before they are decided, so [other statements wait for those](licences.md).
 
 ## The roofline
 
@@ -26,7 +26,7 @@ The hottest row is in three orders of ten, so the rate is 3.4 over the time for 
 | One PostgreSQL: the client's trips, and its commit | 5.3 R | 7.3 R |
 | The best ratio | 0.76 | 0.81 |
 
-The second row and the key are unknown until the client names them, and a duplicate must fail at its statement. So neither trip can go.
+The second row and the key are unknown until the client names them, and a duplicate must fail at its statement. So it seemed that neither trip could go.
 
 ## Each change
 
@@ -54,14 +54,11 @@ The overlaps of the second row's loan with its read, and of the claim with its p
 No store shows a loan, so while a table has some, each blind update asks the queue whether its row is free: 1 R. Only a kind of transaction that comes in a crowd therefore borrows.
 A borrower waits until the blind members ahead are decided, and statements that name no row wait for all loans, so a mix of those gains little. A kind that nearly always turns holder borrows once in 32 times.
 
+Loans first cost routed TPC-C a fifth of its rate. Payment borrowed its cold customer's row, and all writers of those tables then asked the queue. Now a kind borrows only if all the tables that it locks
+are hot, and if it commits within 24 statements. It learns both as a holder. In 12 s of TPC-C on one warehouse, with 8 threads, there were 4 loans and no licence.
+
 ## Wrong guesses
 
 - That a loan's first statement had only the hand-over's trip. A trace at R = 10 ms showed another: any answer with rows waited for the transaction's unshown ids to be durable.
 - That an error need only wait for the orders ahead. [It can come of a stale value](bugs/borrower-gets-a-duplicate-for-a-stale-value.md).
 - That a row which the queue had granted to nobody could be read before its loan. A statement that names no row can lock it in between, which failed 0.2% of pgbench's own transactions.
-
-## Why loans are off by default
-
-They were on at first, with a note that a lent value is an early answer. But P6 has no such exception, and [a script](bugs/borrower-sees-an-order-that-others-miss.md) shows it broken with no fault.
-They also cost routed TPC-C a fifth of its rate: Payment borrows a cold customer's row, and all writers of those tables then ask the queue.
-So they stay an experiment until barriers wait for the orders whose values have been lent, and only hot rows are lent.

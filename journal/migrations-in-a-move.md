@@ -33,3 +33,21 @@ So they now compare the value that each store has recorded for the old rows, and
 | --- | --- | --- | --- |
 | `ADD COLUMN` on 300 moving partitions | 7.4-9.6 s | 1.6-1.9 s | Each partition's trigger function was made anew, though it prints only the key. And functions in SQL are planned at every call, so those on this path are now in PL/pgSQL. |
 | Seeding | 125 s for 2,300 tables | 56 s for 4,200 | An event trigger searched `current_query()` for each `ALTER TABLE`, and that query is the whole schema: 80 s. Two queries grew with the square of the tables. |
+
+**A thousand partitions.** Working out a layout took 1.6-2.5 ms for each partition in each store, and the rest of its capture over half as much again. One query now prints all that those read, in 0.1 ms, and
+partitions that print alike share the first one's result. `ADD COLUMN` held the lock for 1.0, 1.5 and 1.6 s on four busy cores, where it took 4 s, and 0.5 s with no move. A routed writer waited 1.5, 2.1 and 2.0 s.
+Partitions with no key still go one by one, since each needs a new trigger function.
+
+## Real migrations
+
+331 of Lemmy's migrations were run through a router, each in a transaction and beside one PostgreSQL, while all its tables moved and flipped back and forth. Medusa's were not tried.
+
+| What stopped | Now |
+| --- | --- |
+| A trigger's `REFRESH ... CONCURRENTLY` beside DDL | [Fixed](bugs/routers-miss-a-view-that-joins-a-move.md) |
+| `ALTER TYPE ... RENAME VALUE` | Allowed. Rows travel by their labels, so it locks the tables that have the type, as the renaming of a column does. |
+| `REINDEX` after `ALTER TABLE`, which never ended | [Fixed](bugs/reindex-waits-for-its-own-transaction.md) |
+| `CREATE SEQUENCE`, and then `CREATE TABLE AS` that draws from it, after the flip | Refused, since a sequence that no table owns is born in the first store |
+| A flip, after `UPDATE ... FROM` a temporary table | Refused by `cleave check`, since that statement would be refused in another store |
+| A flip, while an index calls an `IMMUTABLE` function that reads the clock | Refused, since the two stores' entries differ |
+| A flip, after a function in a default began to draw from a new sequence of no group | Refused by `cleave check` |

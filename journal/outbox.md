@@ -77,6 +77,37 @@ A failover slot is safe only if decoding waits for every standby that might be p
 relay and every flip. A slot also holds the log: native replication's filled an 8 GB disk 94 s into the copy of 100 million
 rows, and stopped the source. The table stays, and the goal stays missed.
 
+## Where the trigger's time goes
+
+Rounds that follow each other differ by more than the designs do. So each design got a table of its own, and one `pgbench` drew among them for each transaction of five
+updates, with three clients and the data in memory. These are medians, on PostgreSQL 15:
+
+| Design | µs a write | Over nothing |
+| --- | --- | --- |
+| Nothing | 40.2 | |
+| An empty statement trigger | 42.4 | 2.2 |
+| The fence | 44.6 | 4.4 |
+| The fence and capture as they were | 62.8 | 22.6 |
+| Without the BRIN | 61.2 | 21.0 |
+| Also without `SET search_path` | 58.2 | 18.0 |
+| **Also with fewer expressions, and `txid_current()` for two casts** | 56.4 | 16.2 |
+| Also not keeping a transaction to one slot | 54.2 | 14.0 |
+| A bare `INSERT`, with no slots and no change of key: the floor for a table | 52.0 | 11.8 |
+| A WAL message, not decoded | 47.6 | 7.4 |
+
+On saturated cores a loss of 15% allows 7 µs, which only a design with no row trigger meets. The last 2 µs were left, since one long transaction would then pin ever more slots.
+`BenchmarkCapture` on 32 cores lost 29% and 31% before this, and 22%, 19% and 28% after it; three more runs were spoilt by their host.
+The rate with no trigger varies most. Against the fence alone, the losses were 25% and 26%, and are 22%, 19% and 19%. **The goal stays missed.**
+
+The `search_path` had been added because PostgreSQL reads `inserted.id` as a call of `id` once that column is gone. The bulk statement now names its columns bare, and `NEW.id` was never open to that.
+
+Without the index, a `pg_dump` that pins all four slots would have each batch scan hours of entries. So a pinned ring gets more slots, as it did for long writers, and a large slot
+gets its BRIN only when it cannot be truncated. One that a *writer* pins cannot get it, and is scanned until that writer ends.
+
+**In a sale the relay costs far more than capture.** With three groups reversible at 500 orders a second, the hot table's trigger took 28 µs an order. The relay took
+310 in the owners, 400 in the follower and 230 in the mover. Two of the tables were [confined](owners-code.md) for a domain with `CHECK (VALUE >= 0)`, at 9 ms for each statement.
+Without that, the owners take 140-160 and the follower 130-150. These are single runs on four cores, where a whole order took 5,700.
+
 ## Keeping it flat
 
 Deleting applied entries needs vacuum, which any long transaction stops. So the outbox is four tables. Writers read the current

@@ -35,6 +35,9 @@ Only those that may run code, so that the rest keep `COPY`. The test is a list o
 expression, and immutable functions that are built in or written in C. "Built in" alone is not enough, because a check may call
 `query_to_xml`.
 
+A domain straight over a built-in type is judged by its checks, in the same way. `ALTER DOMAIN` need not see a column that another transaction is adding, so it waits for
+all unconfined writes, and each of those looks at its table's domains again.
+
 A table can gain code between the mover's look and its statement. `CREATE STATISTICS` and `CREATE INDEX CONCURRENTLY` take no
 lock that conflicts with the mover's, and the mover's snapshot in the owner is older than its statement. So the mover holds an
 advisory lock that such DDL waits for, and checks that the layout it sees is still the latest version of that row.

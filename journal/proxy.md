@@ -4,7 +4,7 @@
 
 The first run of `scripts/bench-reads` had a router at 0.35 times the direct rate for prepared point reads, with 114 µs of
 CPU each against PgBouncer's 41. Pipelines of ten reads were the worst, at 0.18 times. All figures are from an otherwise
-idle 32-core virtual machine, and [the benchmarks](../docs/benchmarks.md#point-reads) have the method.
+idle 32-core virtual machine, and [the benchmarks](earlier-figures.md#point-reads) have the method.
 
 ## Pipelines
 

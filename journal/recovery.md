@@ -29,6 +29,11 @@ On two cores, beside one client's cross-store commits, twelve points held commit
 | `always`, and every node pushes | Three times the traffic, and three writers of one file. |
 | `always`, and a standby's command only waits until the repository has the file | Chosen. After a promotion the same command pushes. The supervisor asks the repository, at most once a second, so a busy store does not ask once for each 4 MB segment. |
 
+## Where points are kept
+
+They were files put with `repo-put`, which 2.60 no longer has. `annotate` would rewrite `backup.info` from a mover's machine while a node's backup does, and their locks are local.
+So a point goes in by `archive-push`, under the name of the first store's segment, and expires with that. Listing them reads the whole archive's names, which only people ask for.
+
 ## The restore
 
 A node recovers in single-user mode, before its directory is put in place, so an interrupted restore leaves it empty. It then founds the store, as after `initdb`.

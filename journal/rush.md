@@ -82,7 +82,7 @@ A dev cluster now shares the cores out.
 
 ## Where that leaves the whole split
 
-The runs in [the benchmarks](../docs/benchmarks.md#the-flash-sale) are of `6b1752f` on 18 machines and `fd2ebe9` on one. Other machines of the same cluster ran fault
+The runs in [the benchmarks](earlier-figures.md#the-flash-sale) are of `6b1752f` on 18 machines and `fd2ebe9` on one. Other machines of the same cluster ran fault
 tests beside most of the former. The disturbances were measured as the changes above landed.
 
 | | One machine | 18 machines |

@@ -29,7 +29,15 @@ One client, three nodes of PostgreSQL 15 that share two cores with the rest of t
 | A scan, ms | 108, 124, 117 | 140, 131, 119 |
 | A point read's median, ms | 0.44, 0.33, 0.35 | 1.27, 1.30, 1.30 |
 
-The busiest node's work for a read falls 1.8 to 2.0 times, against a roofline of 2. The aim of at least doubling the rate is therefore not shown: no run gave each node its own cores, and
-passing 2 takes a share for the primary, which a session that asks for standbys means to spare.
+The busiest node's work for a read falls 1.8 to 2.0 times, against a roofline of 2.
 
-`hot_standby_feedback` stays off by default, since it would keep a hot row's dead versions for a whole reporting interval. So beside a sale, a read of over 250 ms may run twice. That was not measured.
+With each node on four cores of its own, on a 32-core EPYC: `scripts/bench-standbys`, 16 clients scanning 200,000 rows beside 200 writes a second, three runs of 12 s each way.
+
+| Reads a second | On the primary | On standbys | Times | Cancelled, and run again on the primary |
+| --- | --- | --- | --- | --- |
+| With `hot_standby_feedback` | 15.9, 17.8, 14.6 | 30.0, 31.7, 34.8 | 1.89, 1.79, 2.38 | None |
+| By default | 16.9, 14.2, 16.5 | 26.9, 24.3, 29.0 | 1.59, 1.71, 1.76 | 28-35% |
+
+So the aim of at least doubling is missed in two runs of three, and the third is above the roofline of 2 only by noise. Passing it takes a share for the primary, which a session that asks for standbys means to spare. That was not built.
+
+`hot_standby_feedback` stays off by default, since it would keep a hot row's dead versions for a whole reporting interval. What that would cost a sale was not measured.

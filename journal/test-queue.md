@@ -51,3 +51,14 @@ where the stages gave it 8 or all. Those cores are idle half of the time, which 
 **Wrong guesses.** That `initdb` was the cost: it was an eighth. That a process namespace needs nothing else: libfaketime names its shared memory by process id, so each test has its own `/dev/shm` too.
 
 **What it found.** Copied stores start so nearly together that two had [one start time](bugs/stores-that-start-together-are-taken-for-one-server.md).
+
+## Finding the tests that fail by luck
+
+About every second full run failed one test, and seldom the same one. Repeating a test on busy cores rarely showed it again. So the untimed tests were run in cgroups that were frozen at random.
+
+| What was frozen | Tests run | What failed |
+| --- | --- | --- |
+| All of a test, for about 130 ms in every 400 | 1,117 | [A 100 ms limit](bugs/text-from-a-table-gets-40001-in-a-slow-transaction.md); an abort that lost its holder's name; one look of `status` at a starved store. A slow network also got no failover, as is meant while the standbys are short of CPU. |
+| A fifth of its processes at a time, for up to 165 ms | Over 900 | [A gap after a survey](bugs/unseen-ddl-is-missed-just-after-a-survey.md); a test that took a lock timeout for a failure. |
+
+One simulation ran out of time in each. Three of the five others were bugs of the product. The tests that judge time cannot be tried in this way.

@@ -12,7 +12,7 @@ of two lines cannot pass about 7,500 a second, less the share of each cycle that
 | --- | --- |
 | Imitate more kinds in the rehearsal | Not built. The stamp's imitation alone has had wrong answers. |
 | Connections that are never a replica's | Not built. The batch's `COPY` would fire stamps a second time, and its keys' checks would lock the hot rows before its turn. |
-| One `UPDATE` for many rows | Not built. `AFTER` triggers fire at its end, when only one member's time can be in force. |
+| One `UPDATE` for many rows | [Built later](strides.md). `AFTER` triggers fire at its end, and each row's then need their own member's time. |
 | **Leave the replica's role after the copies, and run a statement for each step** | Chosen. PostgreSQL drops the connection's plans at each change of that role, so each such batch plans again. |
 
 The connection has the client's role and settings, so only clients that agree on those share a batch. A custom setting that a trigger reads, such as the user's id, travels
@@ -50,5 +50,4 @@ A flag in the router would have cost one failure for each router.
 
 ## What is left
 
-A `SECURITY DEFINER` trigger whose log the client may not write runs at once, since the batch locks that table as the client. So does one that calls a function of the application's,
-which no digest covers, or that stores the transaction's id, which a batch shares.
+A trigger that stores the transaction's id runs at once, since a batch shares that. Definers, calls of the application's functions and the triggers of inserts [came later](habits.md).

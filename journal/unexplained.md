@@ -19,7 +19,9 @@ These rows of the list of known bugs are neither fixed nor disproved.
 | New | `TestAFlipDuringABackupNeverSpoilsIt` failed once, and `TestExternalStoresUnderAFlashSale` found no free connection, with three clusters on three cores. | The first one's error was not kept, and four more runs passed. By reading, its paused backup loses the lock on DDL if the flip takes over 5 s. |
 | New | On two busy cores, where `TestChaos` cannot keep up, a checkout got `08007`: committed, with its results lost. The judge does not allow that error. | Not traced, and not seen with four cores or more. |
 | New | `TestPowerLoss` stalled for 2,063 ms after a primary's power loss, in one of four runs on eight cores, five of them busy. | Not traced, and its logs were not kept. It used to have the whole machine, so the busiest tests that judge time now get half of it. That is not shown to be the cause. |
-| New | In `core/work-that-outlasts-a-hand-over`, the case of a snapshot got `40001` in one of 16 runs on saturated cores. | Not traced. |
-| New | Two orders of 5,086 got `40001` at `COMMIT` during a reversal, and a sale day failed 1-3 of 7,400, both on four saturated cores. | One rerun of the first did not repeat it. A ticket's patience of 1 s is the likely cause. |
+| New | In `core/work-that-outlasts-a-hand-over`, the case of a snapshot got `40001` in one of 16 runs on saturated cores. | The test's fault. Its backend had planned anew, and was rightly refused. With the cases started together that happened in 2 of 13 runs of twelve copies, and one at a time in none of 24. |
+| New | Two orders of 5,086 got `40001` at `COMMIT` during a reversal, and a sale day failed 1-3 of 7,400, both on four saturated cores. | The first was [a probe's bad value](bugs/bad-value-fails-later-orders.md). For the second, a ticket's patience of 1 s is the likely cause. |
 | New | In an overloaded `shop peak`, a join twice got `3B001` for the savepoint `cleave_read`. | Not traced. |
 | New | The outside audit, with 35 faults and 71 flips on a busy machine, found no anomaly, but three writes took over 2 s in a fault, and one 3.4 s. | Not traced. |
+| New | In `sale/update-waits-a-second-for-its-own-lock`, one of 1,555 orders once failed, and another took 0.65 s. | Not traced. Other clusters were using its cores. |
+| New | In `TestOverlappingFaults`, a sender that began as its machine was killed outlived it. | The test listed the processes once. It now stops them until the list is whole, and then kills them. Not reproduced, and why that sender missed its postmaster's death is not known. |

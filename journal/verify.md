@@ -71,3 +71,16 @@ The first row is mostly the skipped index check, and the rest of the second is t
 Logical replication took 14-19 s, and 1.4 s for a check at rest, so the goal of half its time is missed. That build had the target's runs wait for the throttle too, where a span had
 read both sides in one turn. That is the likely cause of the slower verification, and has been undone, but the runs have not been repeated. The slower copy of unordered rows is not explained.
 Unthrottled, verification has done 2.8 million rows a second, so the throttle is what to work on next.
+
+## Cheaper rows
+
+| A million rows of five columns, on one busy core | ms |
+| --- | --- |
+| The hash of the row's text | 1,659 |
+| **The hash of `record_send`**, with text only for types that versions may send differently | 678 |
+| `hash_record_extended`, which folds each `bigint` and timestamp into 32 bits | 595 |
+| `COPY` in binary, for scale | 399 |
+
+The mover's maps then took 200 ns for each row of each side, so they are split among four goroutines.
+
+A row that changed during the copy is at the end of the follower's heap, far from its twin, and was looked up by key once for each side. A row that is left over now still cancels its twin.

@@ -24,7 +24,34 @@ That replaced a search of each statement's text and parameters for the id.
 An id can also reach a client through a column. A moved table that has such a column gives no `xmin`. If its triggers store ids elsewhere, as an audit's do, it is the read of that other table that
 claims it, so that optimistic locking goes on beside an audit which nobody reads through a router.
 
-**What is left.** Dynamic SQL is judged by its strings, alone and put together, and by the statement's values. A name that it reads from a table or computes is missed.
-PostgreSQL cannot be made to tell: the parser knows system columns by a built-in list, so a rename in `pg_attribute` does nothing; privileges on columns only add to those on the table;
-and `debug_print_parse` would copy each dynamic statement to the server's log. To refuse all dynamic SQL on a batched table would stop ordinary applications.
 Tables that an earlier release batched have no claim, and nothing in their rows shows it.
+
+## A name that dynamic SQL reads or computes
+
+Dynamic SQL is judged by its strings, alone and put together, and by the statement's values. A name that came from a row or from `reverse` was missed,
+and gave [a wrong answer](../test/finds/hot/computed-name-shows-a-shared-xmin.py). Only the store's parser ever sees the name, and none of these ways has it refuse or tell:
+
+| Way | Why not |
+| --- | --- |
+| Rename the column in `pg_attribute` | The parser knows system columns by a built-in list. |
+| Delete its row there, for a batched table | The parser then refuses it, with `42703`. But a handler can catch that, and in a subquery the name silently means the outer table's `xmin`, which is a new wrong answer. It also stops direct clients, and cleave's own batches, key checks, optimistic reads and proofs, which all read `xmin`. No session can have such a row to itself without writing it. |
+| Revoke the column | Privileges on columns only add to those on the table, and bind no superuser. |
+| Have `debug_print_rewritten` send each dynamic statement's tree to the router | It tells exactly. But every `EXECUTE` of every application pays with kilobytes of text. Either the server's log gets them too, or it loses its errors. And a function with `SET client_min_messages`, which is common, turns it off unseen. |
+| Count the parser's look at `pg_attribute` | That is cached, so it shows once in a connection's life, and cleave's own queries make it too. |
+| Wrap the output function and the operators of type `xid` | They do not know whose `xmin` a value is, so they would stop monitoring queries and declared row versions. |
+| Refuse dynamic SQL that has scanned a batched table, or batch nothing once such code exists | Stored reports and partition managers are ordinary, and a computed `xmin` is not. |
+| A read guard on a batched table, which searches `PG_CONTEXT` for the name | Not built. Every plan of a checkout would pay for it, and it misses a view that dynamic SQL has made. |
+| Give each member its own `xmin` | The first two options above. |
+
+A hook in the parser would do, but that takes a module in C in every store.
+
+**Chosen: two inexact tests together.** The router traces each dynamic text back through variables, queries and calls (`analyze/computed.go`). It is *in sight* if its words come only from constants,
+the client's values, numbers, dates and the catalog's names. A quoted value, and a quoted name where only a table can stand, may come from anywhere. Any other text is *computed*, and so is one that names a function or view which reads `xmin`.
+Only around such a statement does the store count its scans, in the same pipeline, and each table that it has scanned is claimed as if its `xmin` had been read.
+
+So reports and partition managers whose columns are in sight pay nothing. One that reads a column's name from a table of settings claims its table before any sale, and goes on working. `row_versions` then gives the batches back.
+A `DO` block is checked and claims nothing, or one maintenance script would end all batching for good.
+
+The check follows the statement. So a procedure that commits is also held, beforehand, to the tables that its strings name, and is refused only after its commits for any other. The text of an error is not checked.
+
+An outside reading then found [seven ways past that check](../test/finds/hot/computed-xmin-escapes-the-scan-check.py). They are open.

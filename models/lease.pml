@@ -11,7 +11,7 @@
  * Left out: failover, which waits a lease out as the announcer does; and clocks that run unevenly.
  *
  * With BROKEN_ORDER a renewal reads before it writes. With BROKEN_REST the router deletes its row before it stops
- * relying on the lease.
+ * relying on the lease. With BROKEN_EXTEND it takes an extension for granted although its row has gone.
  */
 byte version, announced;
 bool row;                   /* the router's lease in the store */
@@ -21,6 +21,11 @@ bool valid;                 /* its grant */
 bool fresh, written;        /* the renewal under way: its lease has not run out; its write has committed */
 
 inline write() { atomic { row = true; beat++; seen = known; written = true } }
+
+inline extend() { atomic { beat = beat + row; written = row } }
+
+/* An extension that the router has stopped waiting for. */
+active proctype late() { beat = beat + row }
 
 active proctype router() {
     byte read, renewals;
@@ -34,6 +39,13 @@ active proctype router() {
 #endif
         known = read;
         valid = fresh
+    :: renewals < 4 ->      /* a coordinator extends the lease, if the store still has it */
+        atomic { renewals++; fresh = true; written = false }
+        extend(); read = version;
+#ifdef BROKEN_EXTEND
+        written = true;
+#endif
+        atomic { valid = valid || fresh && written && read == known }
     :: row ->
 #ifdef BROKEN_REST
         row = false; valid = false

@@ -52,10 +52,10 @@ func cpu() time.Duration {
 }
 
 func overRPC(s secret.Secret) func() error {
-	server, listener := rpc.NewServer(&config.Cluster{Secret: s}, func() []bool { return nil }), listen()
+	server, listener := rpc.NewServer(&config.Cluster{Secret: s}, func(string) bool { return false }), listen()
 	server.Handle("call", func(_ context.Context, request []byte) ([]byte, error) { return request[:32], nil })
 	go server.Serve(context.Background(), listener)
-	client := rpc.Open(&config.Cluster{Secret: s, Coordinators: []config.Process{{Addr: listener.Addr().String()}}})
+	client := rpc.Open(&config.Cluster{Secret: s, Coordinators: []config.Process{{Addr: listener.Addr().String()}}}, func() []string { return nil })
 	for !client.Reaches(rpc.AnyStore) {
 		time.Sleep(time.Millisecond)
 	}
@@ -73,7 +73,7 @@ func (bytesCodec) Marshal(v any) ([]byte, error)      { return v.([]byte), nil }
 func (bytesCodec) Unmarshal(data []byte, v any) error { *v.(*[]byte) = data; return nil }
 
 func overGRPC(s secret.Secret) func() error {
-	server, listener := grpc.NewServer(grpc.Creds(credentials.NewTLS(s.TLS())), grpc.ForceServerCodec(bytesCodec{})), listen()
+	server, listener := grpc.NewServer(grpc.Creds(credentials.NewTLS((&config.Cluster{Secret: s}).TLS())), grpc.ForceServerCodec(bytesCodec{})), listen()
 	server.RegisterService(&grpc.ServiceDesc{ServiceName: "s", Methods: []grpc.MethodDesc{{
 		MethodName: "call",
 		Handler: func(_ any, _ context.Context, decode func(any) error, _ grpc.UnaryServerInterceptor) (any, error) {
@@ -86,7 +86,7 @@ func overGRPC(s secret.Secret) func() error {
 	}}}, nil)
 	go func() { check(server.Serve(listener)) }()
 	client, err := grpc.NewClient(listener.Addr().String(), grpc.WithNoProxy(), grpc.WithAuthority(secret.ServerName),
-		grpc.WithTransportCredentials(credentials.NewTLS(s.TLS())), grpc.WithDefaultCallOptions(grpc.ForceCodec(bytesCodec{})))
+		grpc.WithTransportCredentials(credentials.NewTLS((&config.Cluster{Secret: s}).TLS())), grpc.WithDefaultCallOptions(grpc.ForceCodec(bytesCodec{})))
 	check(err)
 	return func() error { return client.Invoke(context.Background(), "/s/call", request, new([]byte)) }
 }

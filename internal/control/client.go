@@ -59,7 +59,7 @@ func Dial(c *config.Cluster, addr string) (*clientv3.Client, error) {
 	reconnect.BaseDelay, reconnect.MaxDelay = retryEvery, time.Second/2
 	return clientv3.New(clientv3.Config{
 		Endpoints:       []string{"https://" + addr},
-		TLS:             c.Secret.TLS(),
+		TLS:             c.TLS(),
 		Logger:          zap.NewNop(),
 		MaxUnaryRetries: 1,
 		DialOptions: []grpc.DialOption{

@@ -32,23 +32,20 @@ type Coordinator struct {
 	HeldUp func(context.Context) bool
 
 	stores  *store.Set
-	rosters map[string]*roster // by store
+	rosters store.ByStore[roster]
+	peers   []string // all coordinators' names
 }
 
 // New returns a coordinator that has not started.
 func New(c *config.Cluster, stores *store.Set) *Coordinator {
-	co := withRosters(stores)
+	co := &Coordinator{stores: stores, peers: []string{}}
+	for _, peer := range c.Coordinators {
+		co.peers = append(co.peers, peer.Name)
+	}
 	co.RPC = rpc.NewServer(c, co.reaches)
 	co.RPC.Handle(deadlock.Method, deadlock.NewDetector(stores).Handle)
+	co.RPC.Handle(store.ExtendMethod, stores.Extend)
 	return co
-}
-
-func withRosters(stores *store.Set) *Coordinator {
-	c := &Coordinator{stores: stores, rosters: map[string]*roster{}}
-	for _, s := range stores.All() {
-		c.rosters[s.Name] = &roster{}
-	}
-	return c
 }
 
 // Run works until ctx ends. Routers call it at addr.
@@ -60,42 +57,50 @@ func (c *Coordinator) Run(ctx context.Context, addr string) error {
 	var jobs sync.WaitGroup
 	jobs.Go(func() { c.RPC.Serve(ctx, listener) })
 	jobs.Go(func() { c.gaugeStores(ctx) })
-	for _, s := range c.stores.All() {
-		settler := &settler{Coordinator: c, store: s}
-		reaper := &reaper{store: s, roster: c.rosters[s.Name], heldUp: c.HeldUp}
-		clock := &epochClock{stores: c.stores, store: s}
-		jobs.Go(func() { repeat(ctx, s, "watch routers", reaper.step) })
-		jobs.Go(func() { repeat(ctx, s, "settle transactions", settler.step) })
-		jobs.Go(func() { repeat(ctx, s, "advance the decision epoch", clock.step) })
-		jobs.Go(func() { repeat(ctx, s, "renew frozen rows", new(renewer).step) })
-		jobs.Go(func() { repeat(ctx, s, "poll for DDL", new(ddlPoller).step) })
-		jobs.Go(func() { repeat(ctx, s, "compact the leases", compactLeases) })
-	}
-	jobs.Go(func() { repeat(ctx, c.stores.First(), "share its settings", (&settingsSharer{stores: c.stores}).step) })
+	jobs.Go(func() { c.stores.Each(ctx, c.tend) })
 	jobs.Go(func() {
-		repeat(ctx, c.stores.First(), "tidy up after lost routers' indexes", func(ctx context.Context, g *store.Grant) error {
+		c.repeat(ctx, c.stores.First(), "share its settings", (&settingsSharer{stores: c.stores}).step)
+	})
+	jobs.Go(func() {
+		c.repeat(ctx, c.stores.First(), "tidy up after lost routers' indexes", func(ctx context.Context, g *store.Grant) error {
 			defer sleep.For(ctx, time.Second)
 			return indexstep.Sweep(ctx, c.stores, g)
 		})
 	})
-	jobs.Go(func() { repeat(ctx, c.stores.First(), "align failed indexes", (&indexFollower{stores: c.stores}).step) })
-	jobs.Go(func() { repeat(ctx, c.stores.First(), "compare the schemas", (&driftSurveyor{stores: c.stores}).step) })
+	jobs.Go(func() {
+		c.repeat(ctx, c.stores.First(), "align failed indexes", (&indexFollower{stores: c.stores}).step)
+	})
+	jobs.Go(func() {
+		c.repeat(ctx, c.stores.First(), "compare the schemas", (&driftSurveyor{stores: c.stores}).step)
+	})
 	jobs.Wait()
 	return nil
 }
 
-func (c *Coordinator) reaches() []bool {
-	reaches := make([]bool, len(c.stores.All()))
-	for i, s := range c.stores.All() {
-		reaches[i] = s.Last().Valid()
-	}
-	return reaches
+func (c *Coordinator) tend(ctx context.Context, s *store.Store) {
+	var jobs sync.WaitGroup
+	settler := &settler{Coordinator: c, store: s}
+	reaper := &reaper{store: s, roster: c.rosters.Of(s), heldUp: c.HeldUp}
+	clock := &epochClock{stores: c.stores, store: s}
+	jobs.Go(func() { c.keepWatch(ctx, s) })
+	jobs.Go(func() { c.repeat(ctx, s, "watch routers", reaper.step) })
+	jobs.Go(func() { c.repeat(ctx, s, "settle transactions", settler.step) })
+	jobs.Go(func() { c.repeat(ctx, s, "advance the decision epoch", clock.step) })
+	jobs.Go(func() { c.repeat(ctx, s, "renew frozen rows", new(renewer).step) })
+	jobs.Go(func() { c.repeat(ctx, s, "poll for DDL", new(ddlPoller).step) })
+	jobs.Go(func() { c.repeat(ctx, s, "compact the leases", compactLeases) })
+	jobs.Wait()
+}
+
+func (c *Coordinator) reaches(name string) bool {
+	s, err := c.stores.Get(name)
+	return err == nil && s.Up() != nil
 }
 
 // repeat runs a step on the store's primary until ctx ends, and logs the first of each run of failures.
-func repeat(ctx context.Context, s *store.Store, what string, step func(context.Context, *store.Grant) error) {
+func (c *Coordinator) repeat(ctx context.Context, s *store.Store, what string, step func(context.Context, *store.Grant) error) {
 	for failing := false; ctx.Err() == nil; {
-		g, err := s.Await(ctx)
+		g, err := s.AwaitUp(ctx)
 		if err == nil {
 			err = step(ctx, g)
 		}
@@ -103,6 +108,6 @@ func repeat(ctx context.Context, s *store.Store, what string, step func(context.
 			slog.Warn("cannot "+what, "store", s.Name, "error", err)
 		}
 		failing = err != nil
-		sleep.ToBeat(ctx, timing.WatchEvery)
+		c.stores.Tick(ctx, timing.WatchEvery)
 	}
 }

@@ -19,7 +19,7 @@ func (d *driftSurveyor) step(ctx context.Context, first *store.Grant) error {
 	var others []*store.Grant
 	versions, due := []int64{first.State.Catalog}, first.State.Unsurveyed
 	for _, s := range d.stores.All()[1:] {
-		if g := s.Last(); g.Valid() && g.State.Seeded {
+		if g := s.Up(); g != nil && g.State.Seeded {
 			others, versions, due = append(others, g), append(versions, g.State.Catalog), due || g.State.Unsurveyed
 		}
 	}

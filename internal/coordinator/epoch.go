@@ -38,7 +38,7 @@ func (c *epochClock) step(ctx context.Context, g *store.Grant) error {
 	ctx, cancel := context.WithTimeout(ctx, dropTimeout)
 	defer cancel()
 	var won bool
-	if err := g.Pool.QueryRow(ctx, `SELECT cleave.advance_era($1)`, c.epoch).Scan(&won); err != nil || !won || c.epoch%dropEvery != 0 {
+	if err := g.Pool.QueryRow(ctx, `SELECT cleave.advance_era($1)`, c.epoch).Scan(&won); err != nil || !won || c.epoch%dropEvery != 0 || c.store.Resting() {
 		return err
 	}
 	return Drop(ctx, c.stores, c.store)

@@ -31,9 +31,10 @@ type Doubt struct {
 // Doubts lists what has been prepared for at least minAge, oldest first. It changes nothing. If some stores cannot be
 // read, it returns the rest with an error.
 func Doubts(ctx context.Context, stores *store.Set, minAge time.Duration) ([]Doubt, error) {
-	found, errs := make([][]Doubt, len(stores.All())), make([]error, len(stores.All()))
+	all := stores.All()
+	found, errs := make([][]Doubt, len(all)), make([]error, len(all))
 	var lists sync.WaitGroup
-	for i, s := range stores.All() {
+	for i, s := range all {
 		lists.Go(func() { found[i], errs[i] = listDoubts(ctx, s, minAge) })
 	}
 	lists.Wait()

@@ -27,8 +27,8 @@ func (f *indexFollower) step(ctx context.Context, _ *store.Grant) error {
 		return f.err
 	}
 	up := slices.DeleteFunc(slices.Clone(f.stores.All()), func(s *store.Store) bool {
-		g := s.Last()
-		return s != f.stores.First() && (!g.Valid() || !g.State.Seeded)
+		g := s.Up()
+		return s != f.stores.First() && (g == nil || !g.State.Seeded)
 	})
 	if len(up) < 2 {
 		return nil

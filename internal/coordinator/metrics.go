@@ -37,7 +37,7 @@ func (c *Coordinator) gaugeStores(ctx context.Context) {
 		for _, s := range c.stores.All() {
 			var writable, moving float64
 			g := s.Last()
-			if g.Valid() {
+			if s.Up() != nil {
 				writable = 1
 			}
 			for i := 0; g != nil && i < len(g.State.Authority); i++ {

@@ -30,6 +30,9 @@ type reaper struct {
 }
 
 func (r *reaper) step(ctx context.Context, g *store.Grant) error {
+	if r.store.Resting() {
+		return nil
+	}
 	ctx, cancel := context.WithTimeout(ctx, stepTimeout)
 	defer cancel()
 	if err := r.callRoll(ctx, g); err != nil || time.Now().Before(r.nextSweep) {
@@ -54,6 +57,7 @@ func (r *reaper) step(ctx context.Context, g *store.Grant) error {
 	}
 	for _, origin := range active {
 		if gone(origin) {
+			r.store.Want() // a direct client may come to wait for it
 			r.nextSweep = time.Time{}
 			if err := r.endTransactions(ctx, g, origin); err != nil {
 				return err

@@ -25,8 +25,8 @@ func (sh *settingsSharer) step(ctx context.Context, _ *store.Grant) error {
 	sh.next = time.Now().Add(shareEvery)
 	var errs []error
 	for _, s := range sh.stores.All()[1:] {
-		g := s.Last()
-		if !g.Valid() || !g.State.Seeded {
+		g := s.Up()
+		if g == nil || !g.State.Seeded {
 			continue
 		}
 		limited, cancel := context.WithTimeout(ctx, stepTimeout)

@@ -90,7 +90,7 @@ func (s *settler) settle(ctx context.Context, p *store.Primary, decider *store.S
 	all.SetLimit(settleAtOnce)
 	for i, participant := range participants {
 		// A router that is cut from this store alone may be waiting to hear that the participant is prepared.
-		gone := s.rosters[decider.Name].gone(participant.Origin, firstSeen[participant]) || s.rosters[s.store.Name].gone(participant.Origin, firstSeen[participant])
+		gone := s.rosters.Of(decider).gone(participant.Origin, firstSeen[participant]) || s.rosters.Of(s.store).gone(participant.Origin, firstSeen[participant])
 		if !due(outcomes[i], gone, participant.DecisionEpoch < oldest) {
 			continue
 		}

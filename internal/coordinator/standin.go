@@ -21,8 +21,8 @@ const (
 // routers. They would otherwise pile decisions up, and wait for good for the locks of one that is lost. It leaves alone a store
 // on which the router has no lease. Rank is its place in the cluster file, and heldUp is as in Coordinator.
 func StandIn(ctx context.Context, stores *store.Set, rank int, absent func() bool, heldUp func(context.Context) bool) {
-	c := withRosters(stores)
-	for _, s := range stores.All() {
+	c := &Coordinator{stores: stores}
+	go stores.Each(ctx, func(ctx context.Context, s *store.Store) {
 		settler := &settler{Coordinator: c, store: s}
 		settle := func(ctx context.Context, g *store.Grant) error {
 			if waits, err := waitsForPrepared(ctx, g, heldUp(ctx)); !waits {
@@ -30,7 +30,7 @@ func StandIn(ctx context.Context, stores *store.Set, rank int, absent func() boo
 			}
 			return settler.step(ctx, g)
 		}
-		reaper, clock := &reaper{store: s, roster: c.rosters[s.Name], heldUp: heldUp}, &epochClock{stores: stores, store: s}
+		reaper, clock := &reaper{store: s, roster: c.rosters.Of(s), heldUp: heldUp}, &epochClock{stores: stores, store: s}
 		for _, step := range []func(context.Context, *store.Grant) error{reaper.step, settle, clock.step} {
 			go func() {
 				for sleep.ToBeat(ctx, standInEvery<<min(rank/standInCrowd, standInSlowest)) {
@@ -46,7 +46,8 @@ func StandIn(ctx context.Context, stores *store.Set, rank int, absent func() boo
 				}
 			}()
 		}
-	}
+		<-ctx.Done()
+	})
 }
 
 // waitsForPrepared says whether a prepared transaction holds a backend up, or could be the cause of a wait that no store shows.

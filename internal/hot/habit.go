@@ -24,6 +24,7 @@ type Habit struct {
 	underWay atomic.Int32
 	Lending
 	Visits
+	Spread Spread
 
 	mu    sync.Mutex
 	after [2]Sequel // the most of this period, and of the last
@@ -47,11 +48,13 @@ type Sequel struct {
 // Precedes notes that a transaction has gone on to update a table by key. An empty name says that it has ended.
 func (h *Habit) Precedes(table string) {
 	for {
-		was, tables := h.precedes.Load(), []string{}
+		was := h.precedes.Load()
+		if was != nil && (table == "" || slices.Contains(*was, table)) {
+			return
+		}
+		tables := []string{}
 		if was != nil {
-			if tables = *was; table == "" || slices.Contains(tables, table) {
-				return
-			}
+			tables = *was
 		}
 		if tables = slices.Clip(tables); table != "" {
 			tables = append(tables, table)

@@ -9,6 +9,7 @@ package hot
 
 import (
 	"sync"
+	"sync/atomic"
 	"time"
 )
 
@@ -21,37 +22,63 @@ const (
 )
 
 // Heat counts the transactions of one process that are updating each row, and knows what the others have found.
+//
+// Each order asks it some twenty times, and all would queue behind a thread that lost its core under a lock. So tables are read without one.
 type Heat struct {
-	mu     sync.RWMutex
-	rows   map[string]int
-	tables map[string]*tableHeat
-	met    tally
+	mu   sync.Mutex // guards the next two, and all changes of a table's but its deferring
+	rows map[string]int
+	met  tally
 
-	deferring map[string]int // transactions, by table
-
-	news chan struct{}
+	tables sync.Map // name -> *tableHeat
+	born   time.Time
+	news   chan struct{}
 }
 
+// tableHeat has its times as the Heat's age.
 type tableHeat struct {
 	meetings  int
-	countFrom time.Time
-	ownUntil  time.Time // by this process's own transactions
-	until     time.Time
+	countFrom time.Duration
+	ownUntil  time.Duration // by this process's own transactions
+	since     atomic.Int64  // when it last became hot
+	until     atomic.Int64
+	deferring atomic.Int32 // transactions
+}
+
+// left is how much longer it is hot.
+func (t *tableHeat) left(now time.Duration) time.Duration { return time.Duration(t.until.Load()) - now }
+
+// keepHot says whether it was cold.
+func (t *tableHeat) keepHot(now, length time.Duration) (cold bool) {
+	if cold = t.left(now) <= 0; cold {
+		t.since.Store(int64(now))
+	}
+	t.until.Store(int64(now + max(length, t.left(now))))
+	return cold
 }
 
 // NewHeat returns a Heat in which nothing is hot.
 func NewHeat() *Heat {
-	return &Heat{
-		rows: map[string]int{}, tables: map[string]*tableHeat{}, deferring: map[string]int{},
-		news: make(chan struct{}, 1),
-	}
+	return &Heat{rows: map[string]int{}, born: time.Now(), news: make(chan struct{}, 1)}
+}
+
+func (h *Heat) age() time.Duration { return time.Since(h.born) }
+
+// known returns nil for a table that nothing has happened to.
+func (h *Heat) known(name string) *tableHeat {
+	found, _ := h.tables.Load(name)
+	t, _ := found.(*tableHeat)
+	return t
 }
 
 func (h *Heat) table(name string) *tableHeat {
-	if h.tables[name] == nil {
-		h.tables[name] = &tableHeat{}
+	if h.known(name) == nil {
+		h.tables.LoadOrStore(name, &tableHeat{})
 	}
-	return h.tables[name]
+	return h.known(name)
+}
+
+func (h *Heat) eachTable(visit func(string, *tableHeat) bool) {
+	h.tables.Range(func(name, t any) bool { return visit(name.(string), t.(*tableHeat)) }) //nolint:forcetypeassert // the map holds nothing else
 }
 
 // Claim counts a transaction in on a row until Release, and returns how many others are there. A row that cannot be
@@ -63,9 +90,9 @@ func (h *Heat) Claim(table, row string) (others int) {
 	if h.rows[row]++; others == 0 || row == table && others < hotAt {
 		return others
 	}
-	now, t := time.Now(), h.table(table)
-	h.met.count(row, now)
-	if now.Sub(t.countFrom) > time.Second {
+	now, t := h.age(), h.table(table)
+	h.met.count(row, h.born.Add(now))
+	if now-t.countFrom > time.Second {
 		t.meetings, t.countFrom = 0, now
 	}
 	if t.meetings++; t.meetings >= hotAt || others >= crowdAt {
@@ -75,14 +102,13 @@ func (h *Heat) Claim(table, row string) (others int) {
 }
 
 // kindle makes a table hot, and has that told at once if it is news.
-func (h *Heat) kindle(t *tableHeat, now time.Time) {
-	if !now.Before(t.until) {
+func (h *Heat) kindle(t *tableHeat, now time.Duration) {
+	if t.ownUntil = now + coolAfter; t.keepHot(now, coolAfter) {
 		select {
 		case h.news <- struct{}{}:
 		default:
 		}
 	}
-	t.ownUntil, t.until = now.Add(coolAfter), now.Add(coolAfter)
 }
 
 // Release undoes Claims.
@@ -98,10 +124,8 @@ func (h *Heat) Release(rows ...string) {
 
 // Hot says whether a table is hot.
 func (h *Heat) Hot(table string) bool {
-	h.mu.RLock()
-	defer h.mu.RUnlock()
-	t := h.tables[table]
-	return t != nil && time.Now().Before(t.until)
+	t := h.known(table)
+	return t != nil && t.left(h.age()) > 0
 }
 
 // Rows returns how often transactions met on each row in the last whole second.

@@ -94,12 +94,12 @@ func TestRoutersShareNewsThroughACoordinator(t *testing.T) {
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	require.NoError(t, err)
 	cluster := &config.Cluster{Secret: secret.New(), Coordinators: []config.Process{{Name: "one", Addr: listener.Addr().String()}}}
-	server := rpc.NewServer(cluster, func() []bool { return []bool{true} })
+	server := rpc.NewServer(cluster, func(string) bool { return true })
 	NewHeat().Serve(server)
 	go server.Serve(t.Context(), listener)
 	finder, other := NewHeat(), NewHeat()
 	for _, router := range []*Heat{finder, other} {
-		client := rpc.Open(cluster)
+		client := rpc.Open(cluster, cluster.StoreNames)
 		t.Cleanup(client.Close)
 		go router.Share(t.Context(), client)
 	}

@@ -10,6 +10,9 @@ const (
 	borrowAt   = 2    // rivals on one row, and others of the kind, at one router
 	shownShare = 0.25 // a holder costs about as much as four loans
 	wasteShare = 0.5  // a loan that is wasted costs little
+
+	// LongestLoan is in statements. A loan spares the row one commit, and each of its statements costs more than a holder's.
+	LongestLoan = 24
 )
 
 // Lending is what a Habit knows of whether its transactions should take their hot rows on loan.
@@ -19,6 +22,7 @@ type Lending struct {
 	mu      sync.Mutex
 	crowded time.Time
 	shown   float64 // the recent share of them that have needed the value of a row
+	unfit   float64 // and of those that a loan would not pay for
 	wasted  float64 // rises with each loan whose rows had to be locked after all, and halves with any other
 	shunned int
 }
@@ -35,12 +39,15 @@ func (l *Lending) Meet(rivals int) {
 	}
 }
 
-// Shown notes whether a transaction has needed the value of a row.
-func (l *Lending) Shown(needed bool) {
+// Shown notes whether a transaction has needed the value of a row, and whether it was unfit for a loan.
+func (l *Lending) Shown(needed, unfit bool) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	if l.shown -= l.shown / probeEvery; needed {
 		l.shown += 1.0 / probeEvery
+	}
+	if l.unfit -= l.unfit / probeEvery; unfit {
+		l.unfit += 1.0 / probeEvery
 	}
 }
 
@@ -59,7 +66,7 @@ func (l *Lending) Repaid(wasted bool) {
 func (l *Lending) Borrows(needs bool) bool {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	if !needs && l.shown < shownShare || time.Since(l.crowded) > coolAfter {
+	if !needs && l.shown < shownShare || l.unfit > wasteShare || time.Since(l.crowded) > coolAfter {
 		return false
 	}
 	if l.wasted <= wasteShare {

@@ -24,16 +24,16 @@ type newsItem struct{ For time.Duration }
 
 // report leaves out what the process has only heard, unless it is to pass that on. Otherwise no table would ever cool.
 func (h *Heat) report(heard bool) []byte {
-	h.mu.RLock()
-	defer h.mu.RUnlock()
-	n, now := news{}, time.Now()
-	for name, t := range h.tables {
-		if !now.Before(t.until) {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	n, now := news{}, h.age()
+	for name, t := range h.eachTable {
+		if t.left(now) <= 0 {
 			continue
 		}
-		item := newsItem{t.ownUntil.Sub(now)}
+		item := newsItem{t.ownUntil - now}
 		if heard {
-			item.For = t.until.Sub(now)
+			item.For = t.left(now)
 		}
 		n[name] = item
 	}
@@ -46,11 +46,7 @@ func (h *Heat) hear(text []byte) error {
 	err := json.Unmarshal(text, &n)
 	for name, item := range n {
 		h.mu.Lock()
-		t, now := h.table(name), time.Now()
-		until := now.Add(min(item.For, coolAfter))
-		if until.After(t.until) {
-			t.until = until
-		}
+		h.table(name).keepHot(h.age(), min(item.For, coolAfter))
 		h.mu.Unlock()
 	}
 	return err
@@ -64,31 +60,40 @@ func (h *Heat) HasDeferredWrites(table string) bool {
 	return h.Hot(table) || h.Hot(deferredIn(table))
 }
 
+// SpreadsIn is how long news takes to reach every router.
+const SpreadsIn = 3 * newsEvery / 2
+
+// DeferredFor returns how long HasDeferredWrites has held for a name that Defer was given, or 0.
+func (h *Heat) DeferredFor(name string) time.Duration {
+	if t, now := h.known(deferredIn(name)), h.age(); t != nil && t.left(now) > 0 {
+		return max(now-time.Duration(t.since.Load()), 0)
+	}
+	return 0
+}
+
 // Defer counts in, until Undefer, a transaction that has deferred a write of a table.
 func (h *Heat) Defer(table string) {
-	h.mu.Lock()
-	defer h.mu.Unlock()
-	if h.deferring[table]++; h.deferring[table] == 1 {
-		h.kindle(h.table(deferredIn(table)), time.Now())
+	if t := h.table(deferredIn(table)); t.deferring.Add(1) == 1 || t.left(h.age()) < coolAfter/2 { // the first may have yet to kindle it
+		h.mu.Lock()
+		defer h.mu.Unlock()
+		h.kindle(t, h.age())
 	}
 }
 
 // Undefer undoes Defers.
 func (h *Heat) Undefer(tables ...string) {
-	h.mu.Lock()
-	defer h.mu.Unlock()
 	for _, table := range tables {
-		if h.deferring[table]--; h.deferring[table] == 0 {
-			delete(h.deferring, table)
-		}
+		h.known(deferredIn(table)).deferring.Add(-1)
 	}
 }
 
 func (h *Heat) renewDeferring() {
 	h.mu.Lock()
 	defer h.mu.Unlock()
-	for table := range h.deferring {
-		h.kindle(h.table(deferredIn(table)), time.Now())
+	for _, t := range h.eachTable {
+		if t.deferring.Load() > 0 {
+			h.kindle(t, h.age())
+		}
 	}
 }
 

@@ -38,7 +38,8 @@ type agent struct {
 	has       postgres.Contents // as of the last seal or rebuild
 	promoting bool              // the process has been told to become a primary
 	setbacks  setbacks
-	trusted   bool // by the operator, until the node has worked with a majority
+	restarted time.Time // for the sake of logical slots
+	trusted   bool      // by the operator, until the node has worked with a majority
 
 	mu      sync.Mutex
 	process *postgres.Process // nil while none runs

@@ -44,7 +44,8 @@ type Report struct {
 	Voting      bool   `json:"voting"`
 	PID         int    `json:"pid"`
 	PostgresPID int    `json:"postgres_pid"`
-	Detail      string `json:"detail,omitempty"` // what it is waiting for
+	KeepsSlots  bool   `json:"keeps_slots,omitempty"` // a standby could make the logical ones if it were promoted
+	Detail      string `json:"detail,omitempty"`      // what it is waiting for
 }
 
 // peerReport is the answer at statusPath.
@@ -66,7 +67,7 @@ func members(sc config.Store) []string {
 // listen serves the node's peers and the command line, which must know the cluster secret.
 func (s *supervisor) listen() (*http.Server, error) {
 	addr := config.Bound(s.store.Nodes[s.self].Addr)
-	l, err := tls.Listen("tcp", config.Listen(addr), s.cluster.Secret.TLS())
+	l, err := tls.Listen("tcp", config.Listen(addr), s.cluster.TLS())
 	if err != nil {
 		return nil, err
 	}
@@ -103,7 +104,7 @@ func (s *supervisor) report() peerReport {
 	s.agent.mu.Lock()
 	defer s.agent.mu.Unlock()
 	if p := s.agent.process; p != nil {
-		r.PostgresPID = p.PID()
+		r.PostgresPID, r.KeepsSlots = p.PID(), p.KeepsSlots()
 		e.Slow = p.State().Slow() // as of now, so that an answer which this process has held up is not blamed on the network
 		// After a network fault, TCP can keep an open stream waiting for as long again. The store cannot count on it yet.
 		if r.Role == Standby && p.State().Quiet() > quietLimit {

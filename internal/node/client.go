@@ -24,7 +24,7 @@ type client struct{ transport *http.Transport }
 func newClient(c *config.Cluster) *client {
 	// A dial outlives its request, and one that is sending its SYN again would be slow to see a partition end.
 	dialer := &net.Dialer{Timeout: askLimit}
-	return &client{&http.Transport{TLSClientConfig: c.Secret.TLS(), DialContext: dialer.DialContext, TLSHandshakeTimeout: 5 * askLimit}}
+	return &client{&http.Transport{TLSClientConfig: c.TLS(), DialContext: dialer.DialContext, TLSHandshakeTimeout: 5 * askLimit}}
 }
 
 func (c *client) close() { c.transport.CloseIdleConnections() }

@@ -16,6 +16,7 @@ import (
 
 const (
 	reserveEvery = 2 * time.Second // while a standby is not streaming
+	restartEvery = time.Minute     // at most, for the sake of logical slots
 	crashLimit   = 4               // exits in a row, after which a standby is cloned again
 )
 
@@ -124,7 +125,10 @@ func (a *agent) replace(ctx context.Context, upstream *postgres.Upstream, how me
 // watch returns when a standby needs more than time to get the primary's log.
 func (a *agent) watch(ctx context.Context, p *postgres.Process, upstream *postgres.Upstream) error {
 	needs, admitted, lastStreamed := a.has.End.LSN, false, time.Now()
-	for ; ctx.Err() == nil; sleep.ToBeat(ctx, timing.ReadEvery) {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	go p.FollowSlots(ctx, upstream)
+	for asked := time.Now(); ctx.Err() == nil; sleep.ToBeat(ctx, timing.ReadEvery) {
 		switch state := p.State(); {
 		case p.Context().Err() != nil:
 			return context.Cause(p.Context())
@@ -133,6 +137,11 @@ func (a *agent) watch(ctx context.Context, p *postgres.Process, upstream *postgr
 		case state.Paused:
 			a.kill()
 			return errors.New("replay has paused; restarting PostgreSQL with the primary's limits")
+		case p.LacksKeeper() && time.Since(asked) > reserveEvery && time.Since(a.restarted) > restartEvery:
+			if asked = time.Now(); a.server.StopInTurn(ctx, upstream, a.kill) {
+				a.restarted = time.Now()
+				return errors.New("restarting PostgreSQL, so that logical slots can outlast a failover")
+			}
 		case state.Position.Timeline != 0:
 			needs, lastStreamed = state.Position.LSN, time.Now()
 			if !admitted && a.voter.Load() && state.Position.Timeline == upstream.Term {
@@ -142,6 +151,9 @@ func (a *agent) watch(ctx context.Context, p *postgres.Process, upstream *postgr
 		case time.Since(lastStreamed) > reserveEvery:
 			if offer, err := upstream.Reserve(ctx, false); err == nil && needs < offer.Oldest {
 				return errors.New("the standby has fallen behind the log that the primary retains")
+			}
+			if err := p.RenewPassword(upstream); err != nil {
+				return err
 			}
 			lastStreamed = time.Now()
 		}

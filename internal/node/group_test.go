@@ -189,8 +189,14 @@ func (g *group) end(i int, sig syscall.Signal) error {
 func (g *group) kill(nodes ...int) {
 	nodes = slices.DeleteFunc(slices.Clone(nodes), func(i int) bool { return g.running[i] == nil })
 	var pids []int
-	for _, i := range nodes {
-		pids = append(pids, g.machine(i)...)
+	for known := -1; len(pids) > known; { // a process can fork until it is stopped
+		known = len(pids)
+		for _, i := range nodes {
+			pids = append(pids, g.machine(i)...)
+		}
+		slices.Sort(pids)
+		pids = slices.Compact(pids)
+		send(syscall.SIGSTOP, pids)
 	}
 	send(syscall.SIGKILL, pids)
 	for _, i := range nodes {

@@ -173,7 +173,7 @@ func TestRollbackNeverReachesAnOlderSavepointOfTheSameName(t *testing.T) {
 	c.Run("flip", "there")
 	conn := c.Connect(0)
 	runAll(t, pgtest.Connect(t, c.StoreDSN("shared")), `CREATE ROLE only_here SUPERUSER`)
-	runAll(t, conn, `BEGIN`, `TABLE here`, `SAVEPOINT a`, `INSERT INTO here (v) VALUES ('decides'); NOTIFY jobs`, `INSERT INTO there DEFAULT VALUES`,
+	runAll(t, conn, `BEGIN`, `TABLE here`, `SAVEPOINT a`, `INSERT INTO here (v) VALUES ('decides') RETURNING pg_notify('jobs', '')`, `INSERT INTO there DEFAULT VALUES`,
 		`SET LOCAL ROLE only_here`, `RELEASE a`, `SAVEPOINT a`)
 	require.NotEmpty(t, errorCode(t, conn, `TABLE there`), "the other store fails before it has the second savepoint")
 	require.NotEmpty(t, errorCode(t, conn, `ROLLBACK TO a`))

@@ -2,6 +2,8 @@ package router_test
 
 import (
 	"context"
+	"fmt"
+	"strings"
 	"sync"
 	"testing"
 
@@ -10,6 +12,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"cleave/internal/pg/sqlstate"
+	"cleave/internal/testkit/pgtest"
 )
 
 // holdAndBuy places an order that locks its products first.
@@ -84,4 +87,32 @@ func TestHoldersInsertsRideWithItsCommit(t *testing.T) {
 	require.NoError(t, tx.QueryRow(t.Context(), `SELECT currval('notes_id_seq')`).Scan(&note))
 	require.NoError(t, tx.Commit(t.Context()))
 	require.EqualValues(t, note, h.count(`SELECT id FROM notes`))
+}
+
+func TestAReadThatGoesBehindADeferredUpdateSeesTheRowsLastHolder(t *testing.T) {
+	h := startHotShop(t)
+	direct := pgtest.Connect(t, h.StoreDSN("inventory"))
+	for i, test := range []struct{ read, want string }{
+		{`SELECT sum(available)::text FROM stock WHERE id > 0`, "198"},
+		{`SELECT repeat(sum(available)::text, 20000) FROM stock WHERE id > 0`, strings.Repeat("197", 20000)},
+		{`SELECT (1 / (sum(available) - 196))::text FROM stock WHERE id > 0`, "22012"},
+	} {
+		h.awaitDeferring()
+		tx := h.begin(`UPDATE stock SET available = available - 1 WHERE id = 1`)
+		for try := 0; try < 10 && h.locked(1); try++ { // it was not deferred
+			require.NoError(t, tx.Rollback(t.Context()))
+			tx = h.begin(`UPDATE stock SET available = available - 1 WHERE id = 1`)
+		}
+		runAll(t, direct, `BEGIN`, `UPDATE stock SET available = available - (id - 1) WHERE id > 0`)
+		answer := make(chan string)
+		go func() {
+			var got string
+			err := tx.QueryRow(t.Context(), test.read, pgx.QueryExecModeExec).Scan(&got)
+			answer <- got + sqlstate.Of(err)
+		}()
+		awaitBackend(t, pgtest.Connect(t, h.StoreDSN("inventory")), fmt.Sprint(direct.PgConn().PID(), ` = ANY (pg_blocking_pids(pid))`))
+		runAll(t, direct, `COMMIT`)
+		require.Equal(t, test.want, <-answer, i)
+		require.NoError(t, tx.Rollback(t.Context()))
+	}
 }

@@ -173,7 +173,8 @@ func TestReadByKeyNeedsNoBarrierUnlessItsRowIsBusy(t *testing.T) {
 	runAll(t, w.writer, `CREATE TABLE keyed (id int PRIMARY KEY, n int);
 		INSERT INTO keyed SELECT i, 0 FROM generate_series(1, 3) i; CREATE ROLE clerk; GRANT SELECT (id, n) ON keyed TO clerk`)
 	waits := func() any { return w.Metric("router-2", `cleave_barrier_wait_seconds_count`) }
-	reader := w.Connect(1)
+	reader, direct := w.Connect(1), pgtest.Connect(t, w.StoreDSN("shared"))
+	runAll(t, reader, `SET application_name = reader`)
 	for i, test := range []struct {
 		before, change string
 		id             int
@@ -198,8 +199,12 @@ func TestReadByKeyNeedsNoBarrierUnlessItsRowIsBusy(t *testing.T) {
 		runAll(t, reader, test.before)
 		before := waits()
 		if test.before != `SET ROLE clerk` {
+			read(3) // which may make its probe, in a block
+			since := time.Now().Format(time.RFC3339Nano)
 			require.Equal(t, []int{0}, read(3))
 			require.Equal(t, before, waits(), "a quiet row has waited for a barrier")
+			require.True(t, i > 0 || number(t, direct, `SELECT count(*) FROM pg_stat_activity WHERE application_name = 'reader' AND query = 'COMMIT' AND state_change > '`+since+`'`) == 0,
+				"a lone read has run in a block")
 		}
 		require.Equal(t, test.want, read(test.id), test.change)
 		if test.before == `BEGIN` {

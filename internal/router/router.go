@@ -25,10 +25,14 @@ import (
 	"cleave/internal/router/front"
 	"cleave/internal/router/order"
 	"cleave/internal/router/state"
+	"cleave/internal/router/trial"
 	"cleave/internal/serve"
 	"cleave/internal/store"
 	"cleave/internal/store/pool"
 )
+
+// fewRouters cost a store no more by renewing their own leases than a coordinator would by extending them.
+const fewRouters = 4
 
 // Router follows a cluster's stores, and can commit batches in them.
 type Router struct {
@@ -61,9 +65,14 @@ func Run(ctx context.Context, c *config.Cluster, name string, process *serve.Pro
 	life, failed := r.shared.Life, &r.shared.Failures
 	coordinator.StandIn(life, r.Stores(), rank, func() bool { return !r.coordinators.Reaches(rpc.AnyStore) }, r.BatchHeldUp)
 	r.hot.Share(r.coordinators)
+	if len(c.Routers) > fewRouters {
+		r.Stores().ExtendThrough(r.coordinators.Call)
+	}
 	go failed.Run(life)
 	process.Handle("GET "+serve.HotRowsPage, http.HandlerFunc(r.hot.ShowHotRows))
 	process.Handle("GET "+failures.Page, http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) { serve.WriteJSON(w, failed.Report()) }))
+	all := r.shared
+	process.Handle("GET "+trial.Page, trial.Runner{Samples: all.Samples, Tracker: all.Tracker, Pools: all.Pools, OIDs: all.OIDs, Token: all.Token})
 	process.Ready(clients.Ready)
 	clients.Serve(ctx, listener)
 	return nil
@@ -77,7 +86,7 @@ func New(c *config.Cluster, name string) (*Router, error) {
 		stop()
 		return nil, err
 	}
-	r := &Router{ballast: make([]byte, 64<<20), shared: all, batchPools: all.NewPools(), coordinators: rpc.Open(c), stop: stop}
+	r := &Router{ballast: make([]byte, 64<<20), shared: all, batchPools: all.NewPools(), coordinators: rpc.Open(c, all.Stores.Names), stop: stop}
 	all.Transactions.Watch(r.coordinators)
 	r.hot = deferral.NewHotRows(all, r.batchPools, r.coordinators)
 	return r, nil

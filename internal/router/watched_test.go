@@ -138,3 +138,31 @@ func TestSerializableWatchesTheWholeStore(t *testing.T) {
 		})
 	}
 }
+
+// Its store's first commit with another comes while its first statement runs, which is then refused.
+func TestSerializableShowsNothingOfALongAnswerThatItRefuses(t *testing.T) {
+	t.Parallel()
+	c := clustertest.Start(t, clustertest.Options{Stores: []string{"shared", "other"}})
+	writer, reader := c.Connect(0), c.Connect(0)
+	runAll(t, writer, `CREATE TABLE seen (n int); CREATE TABLE cause (n int); CREATE TABLE door AS SELECT 1`)
+	c.Run("group", "create", "seen", "--owner", "team", "--tables", "seen")
+	c.Run("move", "seen", "--to", "other")
+	c.Run("flip", "seen")
+
+	door, direct := pgtest.Connect(t, c.StoreDSN("shared")), pgtest.Connect(t, c.StoreDSN("shared"))
+	runAll(t, door, `BEGIN`, `LOCK door`)
+	runAll(t, reader, `BEGIN ISOLATION LEVEL SERIALIZABLE`)
+	shown, read := 0, make(chan error, 1)
+	go func() {
+		rows, _ := reader.Query(t.Context(), `SELECT repeat('x', 10000) FROM door, generate_series(1, 100)`, pgx.QueryExecModeSimpleProtocol)
+		for rows.Next() {
+			shown++
+		}
+		read <- rows.Err()
+	}()
+	awaitBackend(t, direct, `wait_event = 'relation'`)
+	runAll(t, writer, `INSERT INTO cause VALUES (0); INSERT INTO seen SELECT 0 FROM pg_notify('decider', '')`)
+	runAll(t, door, `ROLLBACK`)
+	require.Equal(t, sqlstate.Retry, sqlstate.Of(<-read))
+	require.Zero(t, shown)
+}

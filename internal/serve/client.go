@@ -14,7 +14,7 @@ import (
 	"cleave/internal/control"
 )
 
-var clients sync.Map // secret.Secret -> *http.Client, with no proxy
+var clients sync.Map // secret.Ring -> *http.Client, with no proxy
 
 // Get fetches a page from a member's HTTP address, as one of the cluster.
 func Get(ctx context.Context, c *config.Cluster, m config.Member, path string) ([]byte, error) {
@@ -25,9 +25,9 @@ func Get(ctx context.Context, c *config.Cluster, m config.Member, path string) (
 	if err != nil {
 		return nil, err
 	}
-	client, ok := clients.Load(c.Secret)
+	client, ok := clients.Load(c.Secrets())
 	if !ok {
-		client, _ = clients.LoadOrStore(c.Secret, &http.Client{Transport: &http.Transport{TLSClientConfig: c.Secret.TLS()}})
+		client, _ = clients.LoadOrStore(c.Secrets(), &http.Client{Transport: &http.Transport{TLSClientConfig: c.TLS()}})
 	}
 	resp, err := client.(*http.Client).Do(req) //nolint:forcetypeassert // the map holds nothing else
 	if err != nil {

@@ -18,23 +18,23 @@ import (
 // guard keeps private pages from strangers.
 type guard struct {
 	loopback  bool // the process listens on loopback only
-	passwords []string
+	passwords func() []string
 	anyUser   bool // of this machine needs no password on loopback; otherwise only the process's own user and root
 }
 
-func newGuard(addr, password string) guard {
-	return guard{loopback: store.IsLoopback(addr), passwords: []string{password}}
+func newGuard(addr string, passwords func() []string) guard {
+	return guard{loopback: store.IsLoopback(addr), passwords: passwords}
 }
 
 // lenient is for the pages that show nothing of the application's data.
-func (g guard) lenient(passwords ...string) guard {
-	return guard{g.loopback, slices.Concat(g.passwords, passwords), true}
+func (g guard) lenient(passwords func() []string) guard {
+	return guard{g.loopback, func() []string { return slices.Concat(g.passwords(), passwords()) }, true}
 }
 
 func (g guard) admits(r *http.Request) bool {
 	_, given, _ := r.BasicAuth()
 	matches := func(password string) bool { return subtle.ConstantTimeCompare([]byte(given), []byte(password)) == 1 }
-	if r.TLS != nil && len(r.TLS.VerifiedChains) > 0 || (g.loopback || r.TLS != nil) && slices.ContainsFunc(g.passwords, matches) {
+	if r.TLS != nil && len(r.TLS.PeerCertificates) > 0 || (g.loopback || r.TLS != nil) && slices.ContainsFunc(g.passwords(), matches) {
 		return true
 	}
 	// The Host header must name loopback too, or a web page could reach us by pointing its own name here.
@@ -58,12 +58,11 @@ func (g guard) wrap(h http.Handler) http.Handler {
 
 // serveHTTP takes both HTTP and HTTPS on one port. The cluster's own members get its certificate and must show it too.
 // Others get one that browsers can read.
-func (p *Process) serveHTTP(listener net.Listener, s secret.Secret, name string) error {
+func (p *Process) serveHTTP(listener net.Listener, mutual *tls.Config, name string) error {
 	own, err := secret.SelfSigned(name)
 	if err != nil {
 		return err
 	}
-	mutual := s.TLS()
 	security := &tls.Config{Certificates: []tls.Certificate{own}, MinVersion: tls.VersionTLS12}
 	security.GetConfigForClient = func(hello *tls.ClientHelloInfo) (config *tls.Config, _ error) {
 		if hello.ServerName == secret.ServerName {

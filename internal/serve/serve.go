@@ -19,6 +19,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promhttp"
 
 	"cleave/internal/base/config"
+	"cleave/internal/base/secret"
 	"cleave/internal/control"
 )
 
@@ -37,6 +38,7 @@ type Process struct {
 	server  *http.Server
 	guard   guard
 	ready   atomic.Pointer[func(context.Context) error]
+	secrets atomic.Pointer[func() string]
 	stop    context.CancelFunc
 	running sync.WaitGroup
 	ballast []byte
@@ -54,7 +56,15 @@ func Start(c *config.Cluster, role, name string) (*Process, error) {
 	if err := setUpLog(member); err != nil {
 		return nil, err
 	}
-	p := &Process{mux: http.NewServeMux(), guard: newGuard(member.HTTP, c.Secret.HTTPPassword())}
+	passwords := func(of func(secret.Secret) string) func() []string {
+		return func() (all []string) {
+			for _, s := range c.Secrets().Accepted() {
+				all = append(all, of(s))
+			}
+			return all
+		}
+	}
+	p := &Process{mux: http.NewServeMux(), guard: newGuard(member.HTTP, passwords(secret.Secret.HTTPPassword))}
 	if role == config.RoleRouter || role == config.RoleCoordinator {
 		// They keep little, so they would collect garbage many times a second. This counts as heap, and is never touched.
 		p.ballast = make([]byte, 32<<20)
@@ -68,7 +78,7 @@ func Start(c *config.Cluster, role, name string) (*Process, error) {
 	host, _ := os.Hostname()
 	self := control.Process{Role: role, Name: name, PID: os.Getpid(), Host: host, Version: Version, Started: time.Now()}
 	processInfo.WithLabelValues(role).Set(1)
-	p.route(self, p.guard.lenient(c.Secret.MetricsPassword()))
+	p.route(self, p.guard.lenient(passwords(secret.Secret.MetricsPassword)))
 	if member.HTTP != "" {
 		listener, err := new(net.ListenConfig).Listen(ctx, "tcp", config.Listen(member.HTTP))
 		if err != nil {
@@ -76,18 +86,28 @@ func Start(c *config.Cluster, role, name string) (*Process, error) {
 			return nil, fmt.Errorf("serve HTTP for %s (is it running already?): %w", name, err)
 		}
 		p.running.Go(func() { <-ctx.Done(); _ = listener.Close() })
-		if err := p.serveHTTP(listener, c.Secret, name); err != nil {
+		if err := p.serveHTTP(listener, c.TLS(), name); err != nil {
 			p.Close()
 			return nil, err
 		}
 	}
-	p.running.Go(func() { p.Control.Register(ctx, self) })
+	p.Reports(func() string { return c.Secrets().Fingerprint() })
+	p.running.Go(func() {
+		p.Control.Register(ctx, func() control.Process {
+			now := self
+			now.Stores, now.Secrets = c.Latest().StoreNames(), (*p.secrets.Load())()
+			return now
+		})
+	})
 	slog.Info("starting", "version", Version, "pid", self.PID)
 	return p, nil
 }
 
 // Ready sets what /readyz asks. Check must be quick; nil means always ready.
 func (p *Process) Ready(check func(context.Context) error) { p.ready.Store(&check) }
+
+// Reports sets where the registration gets the fingerprint of the secrets in force.
+func (p *Process) Reports(secrets func() string) { p.secrets.Store(&secrets) }
 
 // Handle adds a private page, which takes TLS and the cluster's HTTP password unless its own user asks over loopback.
 func (p *Process) Handle(pattern string, h http.Handler) { p.mux.Handle(pattern, p.guard.wrap(h)) }

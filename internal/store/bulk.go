@@ -20,10 +20,8 @@ func ForBulk(c *pgx.ConnConfig) {
 	c.DialFunc = func(ctx context.Context, network, addr string) (net.Conn, error) {
 		conn, err := dial(ctx, network, addr)
 		if bound, ok := conn.(*boundConn); ok && !IsLoopback(addr) {
-			if tcp, ok := bound.Conn.(*net.TCPConn); ok {
-				if info := tcpInfo(tcp); info != nil && time.Duration(info.Rtt)*time.Microsecond < nearby {
-					_, _ = tcp.SetReadBuffer(bulkBuffer), tcp.SetWriteBuffer(bulkBuffer)
-				}
+			if info := tcpInfo(bound.TCPConn); info != nil && time.Duration(info.Rtt)*time.Microsecond < nearby {
+				_, _ = bound.SetReadBuffer(bulkBuffer), bound.SetWriteBuffer(bulkBuffer)
 			}
 		}
 		return conn, err

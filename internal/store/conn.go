@@ -5,10 +5,11 @@ import (
 	"log/slog"
 	"net"
 	"sync/atomic"
-	"syscall"
 	"time"
 
 	"golang.org/x/sys/unix"
+
+	"cleave/internal/base/socket"
 )
 
 // recentFlight is how long before a network cut a statement may have been sent, and still count as caught by it.
@@ -23,7 +24,7 @@ func (p *Primary) dial(ctx context.Context, network, addr string) (net.Conn, err
 	if err != nil {
 		return nil, err
 	}
-	c := &boundConn{Conn: conn, primary: p, unbind: context.AfterFunc(p.ctx, func() { _ = conn.Close() })}
+	c := &boundConn{Conn: socket.New(conn), primary: p, unbind: context.AfterFunc(p.ctx, func() { _ = conn.Close() })}
 	p.conns.Add(1)
 	p.open.Store(c, nil)
 	return c, nil
@@ -31,7 +32,7 @@ func (p *Primary) dial(ctx context.Context, network, addr string) (net.Conn, err
 
 // boundConn is a connection that ends with its primary.
 type boundConn struct {
-	net.Conn
+	*socket.Conn
 	primary *Primary
 	unbind  func() bool
 	reading atomic.Bool
@@ -41,10 +42,6 @@ func (c *boundConn) Read(b []byte) (int, error) {
 	c.reading.Store(true)
 	defer c.reading.Store(false)
 	return c.Conn.Read(b)
-}
-
-func (c *boundConn) SyscallConn() (syscall.RawConn, error) {
-	return c.Conn.(syscall.Conn).SyscallConn() //nolint:forcetypeassert // net's own connections all have it
 }
 
 func (c *boundConn) Close() error {
@@ -65,7 +62,7 @@ func (p *Primary) resetStuck(gap time.Duration) {
 	lossy := false
 	for key := range p.open.Range {
 		c := key.(*boundConn) //nolint:forcetypeassert // the map holds nothing else
-		if tcp, ok := c.Conn.(*net.TCPConn); ok && c.reading.Load() {
+		if tcp := c.TCPConn; c.reading.Load() {
 			if info := tcpInfo(tcp); info != nil && time.Duration(info.Last_data_sent)*time.Millisecond < gap+recentFlight {
 				caught, lossy = append(caught, tcp), lossy || info.Retransmits > 1
 			}

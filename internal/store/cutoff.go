@@ -4,14 +4,10 @@ import (
 	"context"
 	"errors"
 	"log/slog"
-	"net"
 	"slices"
 	"sync"
-	"syscall"
+	"sync/atomic"
 	"time"
-
-	"github.com/jackc/pgx/v5/pgconn"
-	"github.com/jackc/pgx/v5/pgproto3"
 
 	"cleave/internal/base/sleep"
 	"cleave/internal/base/timing"
@@ -20,11 +16,7 @@ import (
 // Work waits out a failover, since the standbys answer meanwhile. A router that hears from no server at all is cut off itself, which
 // nobody will mend in a moment. So it fails its clients' work in time for them to turn to another.
 
-const (
-	mostCalled  = 9
-	callEvery   = timing.UnansweredLimit / 4
-	silenceStep = 50 * time.Millisecond
-)
+const silenceStep = 50 * time.Millisecond
 
 // ErrCutOff ends the work of such a router.
 var ErrCutOff = errors.New("this router is cut off from the stores")
@@ -33,6 +25,8 @@ type reach struct {
 	mu   sync.Mutex
 	lost chan struct{}
 	is   bool
+
+	heard atomic.Pointer[time.Time] // when a standby last answered, which spares the servers a call
 }
 
 // CutOff returns a channel that is closed once this router is cut off.
@@ -40,6 +34,12 @@ func (set *Set) CutOff() <-chan struct{} {
 	set.reach.mu.Lock()
 	defer set.reach.mu.Unlock()
 	return set.reach.lost
+}
+
+func (set *Set) isCutOff() bool {
+	set.reach.mu.Lock()
+	defer set.reach.mu.Unlock()
+	return set.reach.is
 }
 
 func (r *reach) note(cutOff bool) {
@@ -56,20 +56,18 @@ func (r *reach) note(cutOff bool) {
 }
 
 func (set *Set) watchReach(ctx context.Context) {
-	for _, s := range set.stores {
-		go s.watchReach(ctx)
-	}
+	go set.Each(ctx, func(ctx context.Context, s *Store) { s.watchReach(ctx) })
 	for set.Tick(ctx, silenceStep) {
-		if !set.silent() {
+		if heard := set.reach.heard.Load(); !set.silent() || heard != nil && time.Since(*heard) < timing.SuspectAfter && !set.isCutOff() {
 			continue
 		}
-		if anyAnswers(ctx, set.stores...) || !set.silent() {
+		if anyAnswers(ctx, set.All()...) || !set.silent() {
 			set.reach.note(false)
 			sleep.For(ctx, set.First().callPause())
 			continue
 		}
 		set.reach.note(true)
-		for _, s := range set.stores {
+		for _, s := range set.All() {
 			if g := s.Last(); g != nil && s.silence() >= timing.SuspectAfter {
 				g.end(ErrCutOff)
 			}
@@ -81,7 +79,7 @@ func (set *Set) watchReach(ctx context.Context) {
 func (s *Store) watchReach(ctx context.Context) {
 	for s.set.Tick(ctx, silenceStep) {
 		g := s.Last()
-		if g == nil || s.silence() < timing.SuspectAfter || s.Hosts() < 2 {
+		if g == nil || s.silence() < timing.SuspectAfter || s.Hosts() < 2 && len(s.set.All()) < 2 {
 			continue
 		}
 		if s.isCutOff(ctx, g) {
@@ -93,11 +91,14 @@ func (s *Store) watchReach(ctx context.Context) {
 
 // isCutOff calls the standbys only if the primary does not answer at once, since each call costs a server a process.
 func (s *Store) isCutOff(ctx context.Context, g *Grant) bool {
+	if s.Hosts() < 2 { // no standby can show that the fault is not the server's, but a machine accepts connections even for one that is paused
+		return !isAccepted(ctx, server{s, g.node})
+	}
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	standbys := make(chan bool, 1)
 	go func() { standbys <- !sleep.For(ctx, silenceStep) || anyAnswers(ctx, s) }()
-	return !isAnswered(ctx, &g.node.ConnConfig.Config) && (!<-standbys || s.flow.steady())
+	return !isAnswered(ctx, server{s, g.node}) && (!<-standbys || s.flow.steady())
 }
 
 // callPause follows a round of calls. A busy primary gets about as many from any number of routers.
@@ -130,50 +131,14 @@ func (f *flow) steady() bool {
 // silent says whether every store that the router wants has kept it waiting.
 func (set *Set) silent() bool {
 	return set.First().Last() != nil && set.First().silence() >= timing.SuspectAfter &&
-		!slices.ContainsFunc(set.stores, func(s *Store) bool { return s.Last().Valid() })
+		!slices.ContainsFunc(set.All(), func(s *Store) bool { return s.Last().Valid() })
 }
 
 // anyAnswers is also true if there is only one server, whose silence may as well be its own.
 func anyAnswers(ctx context.Context, stores ...*Store) bool {
-	var servers []*pgconn.Config
+	var servers []server
 	for _, s := range stores {
-		for _, node := range s.nodes.all() {
-			servers = append(servers, &node.ConnConfig.Config)
-		}
+		servers = append(servers, s.servers()...)
 	}
 	return len(servers) < 2 || isAnswered(ctx, servers...)
-}
-
-// isAnswered calls servers for timing.UnansweredLimit. It is also true if this process has stood still.
-func isAnswered(ctx context.Context, servers ...*pgconn.Config) bool {
-	ctx, answered := context.WithCancel(ctx)
-	defer answered()
-	for range timing.UnansweredLimit / callEvery {
-		for _, server := range servers[:min(len(servers), mostCalled)] {
-			go func() {
-				if answers(ctx, server) {
-					answered()
-				}
-			}()
-		}
-		if start := time.Now(); !sleep.For(ctx, callEvery) || time.Since(start) > 2*callEvery {
-			return true
-		}
-	}
-	return ctx.Err() != nil
-}
-
-// answers asks what needs no login. A machine that refuses the connection has answered too.
-func answers(ctx context.Context, server *pgconn.Config) bool {
-	network, addr := pgconn.NetworkAddress(server.Host, server.Port)
-	conn, err := new(net.Dialer).DialContext(ctx, network, addr)
-	if err != nil {
-		return errors.Is(err, syscall.ECONNREFUSED) || errors.Is(err, syscall.ENOENT)
-	}
-	defer conn.Close()
-	defer context.AfterFunc(ctx, func() { _ = conn.Close() })()
-	request, _ := new(pgproto3.SSLRequest).Encode(nil)
-	_, _ = conn.Write(request) // the read fails too
-	_, err = conn.Read(make([]byte, 1))
-	return !errors.Is(err, net.ErrClosed)
 }

@@ -118,6 +118,15 @@ func (s *Store) noteFailure(ctx context.Context, err error) {
 	}
 }
 
+// renewer lasts as long as one connection to the primary.
+type renewer struct {
+	*Store
+	conn       *pgx.Conn
+	routine    bool      // nobody has asked for the next renewal
+	told       int64     // the version that the lease's row acknowledges, or 0 if that holds anything
+	unextended time.Time // when a coordinator last failed to extend it
+}
+
 // renewOn renews the lease on one node until that fails.
 func (s *Store) renewOn(ctx context.Context, search *search) error {
 	conn, seen, err := search.connectIfPrimary(ctx)
@@ -138,6 +147,7 @@ func (s *Store) renewOn(ctx context.Context, search *search) error {
 	if err != nil {
 		return err
 	}
+	own := &renewer{Store: s, conn: conn}
 	for {
 		idle, pause := s.idle(), timing.RenewEvery
 		if last := s.Last(); idle && last != nil && !last.givenUp {
@@ -147,7 +157,7 @@ func (s *Store) renewOn(ctx context.Context, search *search) error {
 			}
 			idle = false // until the new primary is followed, since only a failure of the last grant's node ends a rest
 		}
-		next, err := s.nextGrant(ctx, conn, node, started, idle)
+		next, err := own.nextGrant(ctx, node, started, idle)
 		if err != nil {
 			return err
 		}
@@ -163,7 +173,7 @@ func (s *Store) renewOn(ctx context.Context, search *search) error {
 		}
 		resting := s.mayRest(next)
 		if !resting {
-			s.awaitCause(ctx, conn, next.sent.Add(pause))
+			own.routine = !s.awaitCause(ctx, conn, next.sent.Add(pause))
 		}
 		if resting || ctx.Err() != nil {
 			s.giveUpLease(conn, false)
@@ -172,13 +182,18 @@ func (s *Store) renewOn(ctx context.Context, search *search) error {
 	}
 }
 
-func (s *Store) nextGrant(ctx context.Context, conn *pgx.Conn, node *pgxpool.Config, started time.Time, idle bool) (*Grant, error) {
+func (s *renewer) nextGrant(ctx context.Context, node *pgxpool.Config, started time.Time, idle bool) (*Grant, error) {
+	if last := s.Last(); s.routine && !idle && last.node == node {
+		if next := s.extend(ctx, last); next != nil {
+			return next, nil
+		}
+	}
 	first, err := s.awaitFirst(ctx)
 	if err != nil {
 		return nil, err
 	}
 	next := &Grant{sent: time.Now(), givenUp: idle, idle: idle}
-	if next.State, err = s.renew(ctx, conn, node, started, !idle); err != nil {
+	if next.State, err = s.renew(ctx, node, started, !idle); err != nil {
 		return nil, err
 	}
 	return next, s.requireOnRoll(ctx, first, next.State)
@@ -225,7 +240,7 @@ func listen(ctx context.Context, conn *pgx.Conn) error {
 
 // awaitCause returns when the next renewal is due or has been asked for. Meanwhile it reads the connection, whose
 // notifications are kicks.
-func (s *Store) awaitCause(ctx context.Context, conn *pgx.Conn, due time.Time) {
+func (s *Store) awaitCause(ctx context.Context, conn *pgx.Conn, due time.Time) (kicked bool) {
 	ctx, cancel := context.WithDeadline(ctx, due)
 	defer cancel()
 	done := make(chan struct{})
@@ -236,10 +251,12 @@ func (s *Store) awaitCause(ctx context.Context, conn *pgx.Conn, due time.Time) {
 	}()
 	select {
 	case <-s.kick:
+		kicked = true
 		cancel()
 	case <-done:
 	}
 	<-done
+	return kicked
 }
 
 func hangUp(conn *pgx.Conn) {
@@ -249,7 +266,7 @@ func hangUp(conn *pgx.Conn) {
 }
 
 // renew writes the lease and then reads the state, in one round trip. An idle router asks for none.
-func (s *Store) renew(ctx context.Context, conn *pgx.Conn, node *pgxpool.Config, started time.Time, lease bool) (*State, error) {
+func (s *renewer) renew(ctx context.Context, node *pgxpool.Config, started time.Time, lease bool) (*State, error) {
 	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), s.amongOthers(renewTimeout))
 	defer cancel()
 	var router *string
@@ -257,21 +274,24 @@ func (s *Store) renew(ctx context.Context, conn *pgx.Conn, node *pgxpool.Config,
 	var held []int32
 	if s.router != nil && lease {
 		router = new(s.router.ID())
-		seen, held = s.router.Ack(s)
+		seen, held = s.router.Ack(s.Store)
+	}
+	if s.told = seen; len(held) > 0 {
+		s.told = 0
 	}
 	known := &State{}
 	if g := s.Last(); g != nil && g.node == node && g.started.Equal(started) {
 		known = g.State
 	}
 	state := &State{}
-	if err := conn.QueryRow(ctx, `CALL cleave.renew($1, $2, $3, $4, $5, NULL)`, Format, router, seen, held, known.Version).Scan(state); err != nil {
+	if err := s.conn.QueryRow(ctx, `CALL cleave.renew($1, $2, $3, $4, $5, NULL)`, Format, router, seen, held, known.Version).Scan(state); err != nil {
 		return nil, err
 	}
-	if conn.PgConn().CustomData()[unreplicatedKey] != nil {
+	if s.conn.PgConn().CustomData()[unreplicatedKey] != nil {
 		return nil, ErrUnreplicated
 	}
 	if state.Version == known.Version {
-		state.Authority, state.Marks, state.Roll = known.Authority, known.Marks, known.Roll
+		state.takeDetails(known)
 	}
 	return state, nil
 }
@@ -299,6 +319,9 @@ func (s *Store) publish(ctx context.Context, node *pgxpool.Config, started time.
 			last.end(ErrDeposed)
 			slog.Info("following a new primary", "store", s.Name, "addr", next.Addr)
 		}
+	}
+	if s.Index == 0 && s.set.cluster.Edited() != nil && (last == nil || last.State.Version != next.State.Version) {
+		s.set.noteRoll(next.State)
 	}
 	if s.router != nil {
 		s.router.Observe(s, next.State, !last.Valid())

@@ -72,7 +72,7 @@ func (set *Set) Rouse(ctx context.Context) {
 	}
 	for ; ctx.Err() == nil; time.Sleep(time.Millisecond / 2) {
 		waiting := false
-		for _, s := range set.stores {
+		for _, s := range set.All() {
 			if g := s.Last(); g != nil && g.idle {
 				limit := timing.SearchAfter
 				if s.Index == 0 || !g.State.Seeded {
@@ -87,6 +87,24 @@ func (set *Set) Rouse(ctx context.Context) {
 			return
 		}
 	}
+}
+
+// Up returns the latest grant if that is valid, or was given up only for want of work, and otherwise nil. It is for a look at whether
+// there is any, and does not count as work.
+func (s *Store) Up() *Grant {
+	if g := s.Last(); g.Valid() || g != nil && g.idle && s.Resting() && g.ctx.Err() == nil {
+		return g
+	}
+	return nil
+}
+
+// AwaitUp is Await for such a look.
+func (s *Store) AwaitUp(ctx context.Context) (*Grant, error) {
+	if g := s.Up(); g != nil {
+		s.wanted.Store(true)
+		return g, nil
+	}
+	return s.Await(ctx)
 }
 
 // Tick is sleep.ToBeat for a loop that watches over clients' work. While the router has none, it returns only when some comes, or

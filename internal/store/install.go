@@ -10,11 +10,12 @@ import (
 
 	"github.com/jackc/pgx/v5"
 
+	"cleave/internal/base/secret"
 	"cleave/internal/store/catalogedit"
 )
 
 // Format is the version of the cleave schema in a store.
-const Format = 6
+const Format = 7
 
 //go:embed schema/*.sql migrations
 var sqlFiles embed.FS
@@ -71,29 +72,39 @@ func (s *Store) install(ctx context.Context, conn *pgx.Conn) error {
 			return err
 		case ok:
 			return s.admit(ctx, conn)
-		case !s.set.installs:
+		case !s.set.installs || !slices.Contains(s.set.cluster.Latest().StoreNames(), s.Name):
 			return &MismatchError{Store: s.Name, Reason: fmt.Sprintf("cleave has never run on database %q; check its name, or start the cluster", conn.Config().Database)}
 		}
-		return s.createSchema(ctx, tx)
+		if err := s.createSchema(ctx, tx); err != nil {
+			return err
+		}
+		return s.admit(ctx, conn) // which reads its key
 	})
 }
 
-// CheckUnpublished fails if a publication would take in cleave's own tables, which would stop its subscribers.
-func CheckUnpublished(ctx context.Context, conn *pgx.Conn) error {
+// CheckUnpublished fails if a publication would take in cleave's own tables, and its user may not prevent that.
+// Otherwise it says whether there is such a one.
+func CheckUnpublished(ctx context.Context, conn *pgx.Conn) (found bool, _ error) {
 	var name *string
-	err := conn.QueryRow(ctx, `SELECT min(pubname::text) FROM pg_publication WHERE puballtables`).Scan(&name)
-	if err == nil && name != nil {
+	var superuser bool
+	err := conn.QueryRow(ctx, `SELECT min(pubname::text), current_setting('is_superuser')::bool FROM pg_publication WHERE puballtables`).Scan(&name, &superuser)
+	if err == nil && name != nil && !superuser {
 		err = fmt.Errorf("publication %s is FOR ALL TABLES, so it would publish cleave's own tables and stop its subscribers; "+
-			"create it anew FOR TABLES IN SCHEMA, or with a list of tables", *name)
+			"make cleave's user a superuser, who can leave those out, or create it anew FOR TABLES IN SCHEMA", *name)
 	}
-	return err
+	return name != nil, err
 }
 
 // spareEventTriggers keeps the application's event triggers from firing in a transaction, if the user may.
 const spareEventTriggers = `SELECT set_config('session_replication_role', 'replica', true) WHERE current_setting('is_superuser')::bool`
 
 func (s *Store) createSchema(ctx context.Context, tx pgx.Tx) error {
-	if err := CheckUnpublished(ctx, tx.Conn()); err != nil {
+	var whole []uint32
+	found, err := CheckUnpublished(ctx, tx.Conn())
+	if err == nil && found {
+		err = tx.QueryRow(ctx, catalogedit.NarrowPublications).Scan(&whole)
+	}
+	if err != nil {
 		return err
 	}
 	if _, err := tx.Exec(ctx, spareEventTriggers); err != nil {
@@ -102,8 +113,14 @@ func (s *Store) createSchema(ctx context.Context, tx pgx.Tx) error {
 	if err := run(ctx, tx, readScripts(schemaPattern)); err != nil {
 		return err
 	}
-	_, err := tx.CopyFrom(ctx, pgx.Identifier{"cleave", "meta"}, []string{"format", "store", "token", "first", "seeded"}, // which is not logged
-		pgx.CopyFromRows([][]any{{Format, s.Name, s.token, s.Index == 0, s.Index == 0}}))
+	_, err = tx.CopyFrom(ctx, pgx.Identifier{"cleave", "meta"}, []string{"format", "store", "token", "first", "seeded"}, // which is not logged
+		pgx.CopyFromRows([][]any{{Format, s.Name, s.set.cluster.Token(), s.Index == 0, s.Index == 0}}))
+	if err == nil && found {
+		var batch pgx.Batch
+		batch.Queue(`INSERT INTO cleave.whole_publications SELECT unnest($1::oid[])`, whole)
+		batch.Queue(`SELECT cleave.fill_publications()`)
+		err = tx.SendBatch(ctx, &batch).Close()
+	}
 	return err
 }
 
@@ -126,18 +143,23 @@ func (s *Store) admit(ctx context.Context, conn *pgx.Conn) error {
 
 // identify checks that the database is this store, and returns its format.
 func (s *Store) identify(ctx context.Context, conn *pgx.Conn) (format int, err error) {
-	var name, token string
+	var name, token, other, key string
+	accepted := func(s secret.Secret) bool { return s.Token() == token || s.Token() == other }
 	var first bool
-	switch err = conn.QueryRow(ctx, `SELECT format, store, token, first FROM cleave.meta`).Scan(&format, &name, &token, &first); {
+	err = conn.QueryRow(ctx, `SELECT format, store, token, first, concat(later ->> 'other_token'), concat(later ->> 'key')
+		FROM cleave.meta, to_jsonb(meta) later`).Scan(&format, &name, &token, &first, &other, &key) // which older formats lack
+	switch {
 	case err != nil:
 	case name != s.Name:
 		err = &MismatchError{Store: s.Name, Reason: fmt.Sprintf("the database at its address is store %q", name)}
-	case token != s.token:
+	case !slices.ContainsFunc(s.set.cluster.Secrets().Accepted(), accepted):
 		err = &MismatchError{Store: s.Name, Reason: "it was set up with another cluster secret"}
 	case first && s.Index != 0:
 		err = &MismatchError{Store: s.Name, Reason: "it was set up as the first store, and must stay first in the cluster file"}
 	case !first && s.Index == 0:
 		err = &MismatchError{Store: s.Name, Reason: "it is first in the cluster file, but another store was set up as the first"}
+	default:
+		s.key.Store(key)
 	}
 	return format, err
 }

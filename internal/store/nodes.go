@@ -27,7 +27,6 @@ func DescribeNodes(sc config.Store) string {
 // nodeList is the hosts that may be a store's primary. It only grows.
 type nodeList struct {
 	mu      sync.Mutex
-	cluster *config.Cluster
 	named   []string
 	configs []*pgxpool.Config
 }
@@ -48,11 +47,11 @@ func (s *Store) learnNodes(setting string) {
 			continue
 		}
 		s.nodes.named = append(s.nodes.named, name)
-		configs, err := nodeConfigs(s.nodes.cluster, config.Store{Nodes: []config.Node{{Postgres: addr}}})
+		configs, err := nodeConfigs(s.set.cluster, config.Store{Nodes: []config.Node{{Postgres: addr}}})
 		slog.Info("a store has a node that is not in this process's cluster file", "store", s.Name, "node", name, "addr", addr, "error", err)
 		for _, node := range configs {
 			s.nodes.configs = append(s.nodes.configs, node)
-			s.set.done.Go(func() { s.follow(s.set.ctx, node) })
+			s.set.done.Go(func() { s.follow(s.ctx, node) })
 		}
 	}
 }

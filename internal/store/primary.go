@@ -89,6 +89,15 @@ func (p *Primary) Connect(ctx context.Context) (*pgx.Conn, error) {
 	return conn, nil
 }
 
+// KeepSlots is Sync. In a managed store it also makes the logical slots of the last primary again, and notes the present ones for the next.
+func (p *Primary) KeepSlots(ctx context.Context) error {
+	if p.Store.External || p.Store.Hosts() < 2 {
+		return Sync(ctx, p.Pool)
+	}
+	_, err := p.Pool.Exec(ctx, `SELECT cleave.keep_slots()`)
+	return err
+}
+
 // Execer is a pool, a connection or a transaction.
 type Execer interface {
 	Exec(ctx context.Context, sql string, args ...any) (pgconn.CommandTag, error)

@@ -64,11 +64,11 @@ func (s *Store) wokeWithin(limit time.Duration) bool {
 
 // WakeAll returns once no store rests, so that the router knows all that it can of where the groups are.
 func (set *Set) WakeAll() {
-	for _, s := range set.stores {
+	for _, s := range set.All() {
 		s.Want()
 	}
-	for _, s := range set.stores {
-		for s.Resting() && set.ctx.Err() == nil {
+	for _, s := range set.All() {
+		for s.Resting() && s.ctx.Err() == nil {
 			s.Want()
 			time.Sleep(time.Millisecond)
 		}
@@ -88,7 +88,7 @@ func (s *Store) mayRest(g *Grant) bool {
 
 // giveUpLease stops relying on the lease, and only then spares others the wait for it.
 func (s *Store) giveUpLease(conn *pgx.Conn, idle bool) {
-	if s.router == nil {
+	if s.router == nil && !idle {
 		return
 	}
 	s.mu.Lock()
@@ -100,7 +100,7 @@ func (s *Store) giveUpLease(conn *pgx.Conn, idle bool) {
 	ctx, cancel := context.WithTimeout(context.Background(), timing.RenewEvery)
 	defer cancel()
 	var beat int64 // or a request that the network holds up could end a later lease
-	if conn.QueryRow(ctx, `SELECT beat FROM cleave.leases WHERE router = $1`, s.router.ID()).Scan(&beat) == nil {
+	if s.router != nil && conn.QueryRow(ctx, `SELECT beat FROM cleave.leases WHERE router = $1`, s.router.ID()).Scan(&beat) == nil {
 		_, _ = conn.Exec(ctx, revokeSQL, s.router.ID(), beat)
 	}
 }

@@ -49,7 +49,7 @@ func (s *Store) requireOnRoll(ctx context.Context, first, state *State) error {
 	switch {
 	case first == nil && s.Index > 0 && !state.Seeded: // it may have lost its disks, and with them the decisions that it would be asked for
 		return errNoRoll
-	case first == nil:
+	case first == nil || s.HasLeft():
 		return nil
 	case !state.Seeded && first.Roll[s.Name].Seeded:
 		return &MismatchError{Store: s.Name, Reason: "it has held the application's schema, but the database at its address is empty; " +
@@ -107,7 +107,7 @@ func (s *Store) IsSpare(ctx context.Context) (bool, error) {
 
 // InUse returns the stores that are not spare, the first store first.
 func (set *Set) InUse(ctx context.Context) (used []*Store, _ error) {
-	for _, s := range set.stores {
+	for _, s := range set.All() {
 		if spare, err := s.IsSpare(ctx); err != nil {
 			return nil, err
 		} else if !spare {
@@ -120,14 +120,14 @@ func (set *Set) InUse(ctx context.Context) (used []*Store, _ error) {
 // Missing names the stores that are on the first store's roll and not in this process's cluster file.
 func (set *Set) Missing(first *State) []string {
 	return slices.DeleteFunc(slices.Sorted(maps.Keys(first.Roll)), func(name string) bool {
-		return slices.ContainsFunc(set.stores, func(s *Store) bool { return s.Name == name })
+		return slices.ContainsFunc(set.All(), func(s *Store) bool { return s.Name == name })
 	})
 }
 
 // RequireWhole fails unless the cluster file has every store that holds the application's schema.
 func (set *Set) RequireWhole(first *State) error {
 	if missing := set.Missing(first); len(missing) > 0 {
-		return fmt.Errorf("store %s has the application's schema and is not in this process's cluster file; restart it with the whole file, "+
+		return fmt.Errorf("store %s has the application's schema and is not in this process's cluster file; give it the whole file, "+
 			"or if that store is gone and held no group, run `cleave reconcile`", missing[0])
 	}
 	return nil

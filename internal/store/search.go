@@ -97,6 +97,7 @@ func (s *search) awaitPromotion(life context.Context) (seen sighting, err error)
 		if err != nil {
 			return seen, err
 		}
+		s.set.reach.heard.Store(new(time.Now()))
 		if s.learnNodes(nodes); seen.standby && s.silence() < timing.SearchAfter {
 			return seen, errStandby
 		}

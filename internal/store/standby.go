@@ -113,9 +113,9 @@ func (sb *Standby) isFreerThan(other *Standby) bool {
 func (s *Store) watchStandby(node *pgxpool.Config) {
 	plain := node.Copy()
 	plain.MaxConns = 4
-	for wanted := true; wanted && s.set.ctx.Err() == nil; sleep.For(s.set.ctx, standbyProbeEvery) {
+	for wanted := true; wanted && s.ctx.Err() == nil; sleep.For(s.ctx, standbyProbeEvery) {
 		p := &Primary{Store: s, Addr: addrOf(node.ConnConfig), node: node}
-		p.ctx, p.end = context.WithCancelCause(s.set.ctx)
+		p.ctx, p.end = context.WithCancelCause(s.ctx)
 		plain.ConnConfig = p.ConnConfig()
 		p.Pool, _ = pgxpool.NewWithConfig(p.ctx, plain.Copy()) // fails only for an invalid size
 		sb := &Standby{Primary: p, catchUp: combine.Queue[*readCheck]{Width: 1}, visible: combine.Queue[*readCheck]{Width: 2}}

@@ -21,6 +21,7 @@ type Authority struct {
 	State Standing `json:"state"`
 	Peer  string   `json:"peer"`
 
+	Imminent bool `json:"imminent"` // a flip from this epoch has been asked for
 	Evicting bool `json:"evicting"` // the flip under way fails the writers that are still open
 }
 
@@ -49,10 +50,22 @@ type State struct {
 	// standbys has one, since there a signal can make a commit show before it is.
 	Replicated string `json:"replicated"`
 
+	Altered    *Altered             `json:"altered"` // in the first store
 	Stamp      string               `json:"stamp"`
 	Roll       map[string]Enrolment `json:"roll"`       // in the first store, by name
 	Uncompared bool                 `json:"uncompared"` // with the first store, since an earlier release seeded it
 	Unsurveyed bool                 `json:"unsurveyed"` // DDL has bypassed the routers, who cannot know yet what it has changed
+}
+
+// Altered is a version of the catalog that has changed nothing but some tables, none of which has a parent or an heir.
+type Altered struct {
+	Version int64             `json:"version"`
+	Tables  map[uint32]string `json:"tables"` // their present names, by OID
+}
+
+// takeDetails fills in what a store leaves out for one who has that version.
+func (s *State) takeDetails(known *State) {
+	s.Authority, s.Marks, s.Roll = known.Authority, known.Marks, known.Roll
 }
 
 // Group returns the store's record of a group.

@@ -19,7 +19,6 @@ import (
 	"github.com/jackc/pgx/v5/pgxpool"
 
 	"cleave/internal/base/config"
-	"cleave/internal/base/sleep"
 	"cleave/internal/base/timing"
 )
 
@@ -41,22 +40,22 @@ type Router interface {
 
 // Set is all the stores of a cluster.
 type Set struct {
-	stores []*Store
-	ctx    context.Context
-	stop   context.CancelFunc
-	done   sync.WaitGroup
+	cluster *config.Cluster
+	router  Router
+	ctx     context.Context
+	stop    context.CancelFunc
+	done    sync.WaitGroup
 
+	members  atomic.Pointer[members]
+	changing sync.Mutex
+	first    *State // the first store's latest, for its roll
+
+	proxy    atomic.Pointer[Proxy]
 	activity activity
 	reach    reach
 	outdated chan struct{}
 	installs bool // cleave's schema, where it is missing
 }
-
-// A process first calls on the stores in waves. Hundreds of logins at once would all run out of time together.
-const (
-	storesAtOnce = 10
-	wavePause    = 50 * time.Millisecond
-)
 
 // Open starts to follow every store, and does not wait for any. Router is nil in every other role.
 func Open(c *config.Cluster, router Router) (*Set, error) { return open(c, router, true) }
@@ -66,43 +65,16 @@ func Inspect(c *config.Cluster) (*Set, error) { return open(c, nil, false) }
 
 func open(c *config.Cluster, router Router, installs bool) (*Set, error) {
 	ctx, stop := context.WithCancel(context.Background())
-	set := &Set{ctx: ctx, stop: stop, installs: installs, outdated: make(chan struct{}, 1), reach: reach{lost: make(chan struct{})}}
-	for i, sc := range c.Stores {
-		nodes, err := nodeConfigs(c, sc)
-		if err != nil {
-			stop()
-			return nil, fmt.Errorf("store %s: %w", sc.Name, err)
-		}
-		replicas, err := replicaConfigs(c, sc)
-		if err != nil {
-			stop()
-			return nil, fmt.Errorf("store %s: %w", sc.Name, err)
-		}
-		var named []string
-		for _, n := range sc.Nodes {
-			named = append(named, n.Name)
-		}
-		set.stores = append(set.stores, &Store{
-			Name: sc.Name, Index: i, External: sc.External != "",
-			set: set, token: c.Secret.Token(), router: router, routers: len(c.Routers), changed: make(chan struct{}),
-			standbys: standbys{replicas: replicas, watched: map[*pgxpool.Config]*Standby{}},
-			nodes:    nodeList{cluster: c, named: named, configs: nodes},
-			kick:     make(chan struct{}, 1), activity: &set.activity, heirs: map[*pgxpool.Config]*heir{},
-		})
+	set := &Set{cluster: c, router: router, ctx: ctx, stop: stop, installs: installs, outdated: make(chan struct{}, 1), reach: reach{lost: make(chan struct{})}}
+	set.members.Store(&members{replaced: make(chan struct{})})
+	set.changing.Lock()
+	defer set.changing.Unlock()
+	if err := set.align(); err != nil {
+		stop()
+		return nil, err
 	}
-	for _, s := range set.stores {
-		s.endOutage()
-		set.done.Go(func() { s.watchOutages(ctx) })
-		s.searchWidened = make(chan struct{})
-		s.widenSearch = sync.OnceFunc(func() { close(s.searchWidened) })
-		for i, node := range s.nodes.all() {
-			set.done.Go(func() {
-				if sleep.For(ctx, s.amongOthers(time.Duration(s.Index/storesAtOnce)*wavePause)); i > 0 {
-					s.awaitFirstNode(ctx)
-				}
-				s.follow(ctx, node)
-			})
-		}
+	if c.Edited() != nil {
+		set.done.Go(set.followFile)
 	}
 	if router != nil {
 		set.done.Go(func() { set.watchReach(ctx) })
@@ -127,15 +99,12 @@ func (set *Set) RouterID() string {
 	return ""
 }
 
-// All returns the stores in the order of the cluster file.
-func (set *Set) All() []*Store { return set.stores }
-
 // First returns the store that defines the groups and holds the tables that are in none.
-func (set *Set) First() *Store { return set.stores[0] }
+func (set *Set) First() *Store { return set.All()[0] }
 
 // Get finds a store by name.
 func (set *Set) Get(name string) (*Store, error) {
-	for _, s := range set.stores {
+	for _, s := range set.All() {
 		if s.Name == name {
 			return s, nil
 		}
@@ -146,11 +115,15 @@ func (set *Set) Get(name string) (*Store, error) {
 // Store is one store, whichever of its nodes is the primary.
 type Store struct {
 	Name     string
-	Index    int // its place in the cluster file
+	Index    int // its number in this process, which is 0 for the first store
 	External bool
+	Config   config.Store
+
+	ctx, membership context.Context // the first outlasts the second for a while, unless the set is closed
+	stop, leave     context.CancelFunc
 
 	set        *Set
-	token      string
+	key        atomic.Value // string
 	router     Router
 	routers    int // in the cluster
 	nodes      nodeList
@@ -159,6 +132,8 @@ type Store struct {
 	wanted     atomic.Bool // since the last renewal
 	everWanted atomic.Bool
 	flow       flow
+	calls      calls
+	extensions extensions
 	down       atomic.Pointer[chan struct{}]
 
 	searchWidened chan struct{} // closed by widenSearch, once a node has turned out not to be the primary
@@ -255,6 +230,8 @@ func (s *Store) await(ctx context.Context, good func(*Grant) bool) (*Grant, erro
 		}
 		select {
 		case <-changed:
+		case <-s.membership.Done():
+			return nil, fmt.Errorf("store %s has been taken out of the cluster", s.Name)
 		case <-cutOff:
 			return nil, ErrCutOff
 		case <-impatient:
@@ -345,8 +322,8 @@ func nodeConfigs(c *config.Cluster, sc config.Store) ([]*pgxpool.Config, error) 
 		maps.Copy(parsed.ConnConfig.RuntimeParams, ownSettings())
 		parsed.ConnConfig.OnNotice = noteUnreplicated
 		parsed.ConnConfig.AfterConnect = func(ctx context.Context, conn *pgconn.PgConn) error { return greet(ctx, conn, sc.External != "") }
-		if security := parsed.ConnConfig.TLSConfig; security != nil && sc.External == "" {
-			security.Certificates = c.Secret.TLS().Certificates
+		if sc.External == "" {
+			UseSecrets(&parsed.ConnConfig.Config, c)
 		}
 		nodes = append(nodes, splitHosts(parsed)...)
 	}

@@ -24,7 +24,7 @@ func (set *Set) Outdated() <-chan struct{} { return set.outdated }
 
 // Refusal returns why this process cannot work with some store's format, if that is so.
 func (set *Set) Refusal() error {
-	for _, s := range set.stores {
+	for _, s := range set.All() {
 		if mismatch := s.mismatch(); mismatch != nil && mismatch.Format != 0 {
 			return mismatch
 		}
@@ -109,7 +109,7 @@ func (set *Set) Upgrade(ctx context.Context, settle func(*Primary) error) error 
 
 func (set *Set) eachOther(work func(*Store) error) error {
 	var all errgroup.Group
-	for _, s := range set.stores[1:] {
+	for _, s := range set.All()[1:] {
 		all.Go(func() error { return work(s) })
 	}
 	return all.Wait()

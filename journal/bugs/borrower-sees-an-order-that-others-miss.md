@@ -1,10 +1,7 @@
-# A borrower sees an order that other connections still miss (open)
+# A borrower sees an order that other connections still miss
 
 - **Found by:** Reading, when [loans](../loans.md) were designed.
-- **How it shows:** A client is shown a hot row's value with the orders ahead in it. A transaction that begins afterwards on another connection misses those until their batch is decided, which breaks P6.
-  The borrower's own later statements, errors and rollback wait for them.
+- **How it showed:** A client was shown a hot row's value with the orders ahead in it. A transaction that began afterwards on another connection missed those until their batch was decided, against P6.
 - **Cause:** A row is handed on before the decision, and a barrier waits only for what is decided.
-- **Meanwhile:** Loans are off by default.
-- **Not built:** While a table has loans, barriers and cuts could also wait for the members whose values have been lent, with optimistic reads off. Each read would then take about a batch longer.
-  Lending only after the decision closes it too, and gave a third of the rate in a prototype.
-- **Test:** `test/finds/hot/borrower-sees-an-order-that-others-miss.py` is expected to fail.
+- **Fix:** Under [a licence](../licences.md), statements first wait for the orders that have been shown. Where they cannot, the borrowers get `40001`.
+- **Tests:** `borrower-sees-an-order-that-others-miss.py` and `every-reader-sees-what-a-borrower-was-shown.py` in `test/finds/hot`, `models/loan.pml`, and the queue's simulation.

@@ -14,5 +14,7 @@
   - have readers mark crossed tables as watched too. That frees only tables that nobody reads with another, and misses a write that checks two parents, which marks nothing;
   - or announce the skip, and fail the statements under way. A procedure that commits, and a `SERIALIZABLE` snapshot, cannot be failed afterwards;
   - or wait out the store's older statements. A paused router may not have sent its own yet.
+- **Two more, not built:** A pending exclusive lock on the tables in doubt would stop a late reader, but only while its holder lives, and would also stop the reads by key that work today.
+  Ending every connection to the healthy store, as a failover does, is safe, and fails more work than it frees.
 - **Test:** `test/finds/record/outage-stops-work-in-other-stores.py`, which is expected to fail
 - **Cost:** None.

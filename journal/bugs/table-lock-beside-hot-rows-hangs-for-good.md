@@ -6,4 +6,4 @@
   while a scout was looking at it, which is most of the time, so with two such rows the moment need never come. Nor did it while one row was kept and the other was busy.
   Both were found by reading; the hung cluster's queue was not inspected.
 - **Fix:** A look at a row that was held is no change of hands, and one row that a client keeps is enough.
-- **Test:** `TestAHolderOfTwoRowsGetsToTheStoresDeadlockDetector`. The tester's random load passed three runs of three afterwards.
+- **Test:** `TestAHolderOfTwoRowsGetsToTheStoresDeadlockDetector`. The random load that found it passed three runs of three afterwards.

@@ -71,10 +71,14 @@ func newPlain(t *testing.T, databases int, checkouts []*checkout) []target {
 	return targets
 }
 
-// newCluster makes all the checkouts' tables first, so that each place takes only one move.
 func newCluster(t *testing.T, checkouts []*checkout) target {
 	t.Helper()
-	cluster := clustertest.Start(t, clustertest.Options{Stores: []string{"shared", "east", "west"}, Routers: 2})
+	return fill(t, clustertest.Start(t, clustertest.Options{Stores: []string{"shared", "east", "west"}, Routers: 2}), checkouts)
+}
+
+// fill makes all the checkouts' tables first, so that each place takes only one move.
+func fill(t *testing.T, cluster *clustertest.Cluster, checkouts []*checkout) target {
+	t.Helper()
 	execute(t, cluster.DSN(0), rolesSQL)
 	tables := map[string][]string{}
 	for _, c := range checkouts {
@@ -93,9 +97,10 @@ func newCluster(t *testing.T, checkouts []*checkout) target {
 		{"flipped", "west", "west", []string{"flip"}},
 		{"following", "east", "shared", nil},
 	} {
-		if dsns[p.place] = cluster.StoreDSN(p.owner); len(tables[p.place]) == 0 {
+		if len(tables[p.place]) == 0 {
 			continue
 		}
+		dsns[p.place] = cluster.StoreDSN(p.owner)
 		cluster.Run("group", "create", p.place, "--owner", "team", "--tables", strings.Join(tables[p.place], ","))
 		cluster.Run("move", p.place, "--to", p.to)
 		for _, step := range p.steps {

@@ -26,22 +26,36 @@ func (t *trial) limitRetries(name string, attempts []*attempt) {
 
 // crowd deals the orders out to clients that run side by side.
 func (t *trial) crowd(name string, orders []order) []*attempt {
+	attempts := t.deal(orders, crowdSize, func(int, *statement) { time.Sleep(time.Millisecond) })
+	t.record(name, orders, attempts)
+	return attempts
+}
+
+// deal calls think between two round trips of an order, with the earlier statement. That is empty for its BEGIN.
+func (t *trial) deal(orders []order, size int, think func(order int, last *statement)) []*attempt {
 	attempts := make([]*attempt, len(orders))
 	var clients sync.WaitGroup
-	for n := range crowdSize {
+	for n := range size {
 		on := t.client(n)
 		clients.Go(func() {
-			for i := n; i < len(orders); i += crowdSize {
-				attempts[i] = t.place(on, orders[i], func(*statement) { time.Sleep(time.Millisecond) })
+			for i := n; i < len(orders); i += size {
+				last := &statement{}
+				attempts[i] = t.place(on, orders[i], func(next *statement) {
+					think(i, last)
+					last = next
+				})
 			}
 		})
 	}
 	clients.Wait()
 	t.heatedAt = time.Now()
+	return attempts
+}
+
+func (t *trial) record(name string, orders []order, attempts []*attempt) {
 	for _, i := range t.serialOrder(attempts) {
 		t.events = append(t.events, event{name, func(s *site) *attempt { return s.place(s.client(i%crowdSize), orders[i], nil) }, attempts[i]})
 	}
-	return attempts
 }
 
 // serialOrder returns an order in which one PostgreSQL must give the attempts the same answers. Those that committed go

@@ -30,7 +30,7 @@ var sets = map[string][]string{
 
 // schema returns the statements that make the checkout's tables and their first rows.
 func (c *checkout) schema() string {
-	return c.own(strings.Join([]string{c.types(), c.sales(), c.inventory(), c.triggers(), c.invoicing(), c.grants(), c.firstRows()}, ";\n"))
+	return c.own(strings.Join([]string{c.types(), c.sales(), c.inventory(), c.triggers(), c.invoicing(), c.dating(), c.grants(), c.firstRows()}, ";\n"))
 }
 
 func (c *checkout) types() string {
@@ -135,10 +135,24 @@ func (c *checkout) invoicing() string {
 		GRANT INSERT ON @outbox TO PUBLIC;` + c.pick("invoicing", "", map[string]string{
 		"function": `CREATE FUNCTION @terms() RETURNS text LANGUAGE plpgsql AS $$ BEGIN RETURN 'net 30, ' || current_user; END $$;
 			ALTER TABLE @invoice ADD terms text DEFAULT @terms()`,
+		"numbered": `CREATE SEQUENCE @number START 2000000000 OWNED BY @invoice.amount; GRANT USAGE ON @number TO PUBLIC;
+			CREATE FUNCTION @next() RETURNS bigint LANGUAGE sql AS $$ SELECT nextval('@number') $$;
+			ALTER TABLE @invoice ALTER id DROP IDENTITY, ALTER id SET DEFAULT @next()`,
+		"checked": `CREATE FUNCTION @verify() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN ASSERT NEW.amount < 100000; RETURN NEW; END $$;
+			CREATE TRIGGER verify BEFORE INSERT ON @invoice FOR EACH ROW EXECUTE FUNCTION @verify()`,
 		"policy": `ALTER TABLE @invoice ENABLE ROW LEVEL SECURITY; CREATE POLICY billed ON @invoice USING (true) WITH CHECK (amount >= 0)`,
 		"outbox": `CREATE FUNCTION @announce() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN INSERT INTO @outbox (invoice) VALUES (NEW.id); RETURN NULL; END $$;
 			CREATE TRIGGER announce AFTER INSERT ON @invoice FOR EACH ROW EXECUTE FUNCTION @announce()`,
 	})
+}
+
+func (c *checkout) dating() string {
+	sql := `CREATE FUNCTION @date() RETURNS trigger LANGUAGE plpgsql AS $$ DECLARE moment timestamptz := coalesce(NEW.made_at, now()); BEGIN
+		IF moment < '2000-01-01' THEN RAISE 'too old'; END IF; NEW.made_at := moment; RETURN NEW; END $$;`
+	for _, table := range []string{"@purchase", "@line", "@reservation", "@invoice"} {
+		sql += `ALTER TABLE ` + table + ` ALTER made_at DROP DEFAULT; CREATE TRIGGER date BEFORE INSERT ON ` + table + ` FOR EACH ROW EXECUTE FUNCTION @date();`
+	}
+	return c.when("dating", "trigger", sql)
 }
 
 func (c *checkout) grants() string {

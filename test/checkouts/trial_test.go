@@ -19,6 +19,7 @@ const (
 	stored   = "stored"   // and so is what ends up in the tables
 	serial   = "serial"   // what checkouts saw under a row's lock fits one order of them
 	sums     = "sums"     // nobody sees a counter without its rows, or the reverse
+	later    = "later"    // whoever begins after a checkout was shown an order sees that order
 	idOrder  = "id-order" // ids that were drawn under a row's lock appear in their order
 	promises = "promises" // what a checkout was told stays true, or it fails with 40001
 	retries  = "retries"  // few checkouts are told to run again, and none that runs alone
@@ -139,7 +140,11 @@ type trial struct {
 	findings []finding
 }
 
-func try(c *checkout, subject, reference target) (findings []finding) {
+func try(c *checkout, subject, reference target) []finding {
+	return conduct(c, subject, reference, (*trial).playAll)
+}
+
+func conduct(c *checkout, subject, reference target, scenes func(t *trial, plain *site)) (findings []finding) {
 	t := &trial{site: &site{c, subject, map[int]*session{}}, random: rand.New(rand.NewPCG(uint64(crc32.ChecksumIEEE([]byte(c.name))), 0))}
 	plain := &site{c, reference, map[int]*session{}}
 	defer func() {
@@ -150,6 +155,11 @@ func try(c *checkout, subject, reference target) (findings []finding) {
 		}
 		findings = t.findings
 	}()
+	scenes(t, plain)
+	return nil
+}
+
+func (t *trial) playAll(plain *site) {
 	t.heat()
 	holding := t.checkHolds("at first")
 	t.troubledCrowd()
@@ -159,7 +169,6 @@ func try(c *checkout, subject, reference target) (findings []finding) {
 	t.sellOut()
 	t.compare(plain)
 	t.interfere(!holding)
-	return nil
 }
 
 func (t *trial) report(property, format string, args ...any) {

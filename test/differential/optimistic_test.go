@@ -173,6 +173,27 @@ func TestJoinByKeyInAnOpenWindow(t *testing.T) {
 	assert.Equal(t, []string{`"0" "0" `}, (<-answered).Rows)
 }
 
+func TestLoneReadThatFailsOnAnOldRowRunsAgain(t *testing.T) {
+	p := splitInThree(t)
+	const share = `SELECT 10 / total FROM orders WHERE id = %d`
+	p.must(`UPDATE orders SET total = id - 1 WHERE id IN (1, 2); INSERT INTO payments VALUES (1, 1); SELECT pg_notify('decider', '') FROM payments LIMIT 1`)
+	for range 3 { // so that it is known to be quick
+		p.same(fmt.Sprintf(share, 2))
+	}
+	writer, done := p.cluster.Connect(1), make(chan error)
+	trap := p.cluster.Arm("commit/decided", clustertest.Pause)
+	go func() {
+		_, err := writer.Exec(t.Context(), `UPDATE orders SET total = 2 WHERE id = 1; INSERT INTO payments VALUES (1, 1);
+			SELECT pg_notify('decider', '') FROM payments LIMIT 1`)
+		done <- err
+	}()
+	router := trap.Wait()
+	got, err := p.ask(p.routed, statement{sql: fmt.Sprintf(share, 1)})
+	p.cluster.Resume(router)
+	require.NoError(t, errors.Join(err, <-done))
+	assert.Equal(t, []string{`"5" `}, got.Rows)
+}
+
 func TestJoinsByKeySeeWholeTransactionsThroughFlips(t *testing.T) {
 	p := splitInThree(t)
 	var stop atomic.Bool

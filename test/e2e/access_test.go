@@ -65,7 +65,8 @@ func TestOutsideLoopbackNothingIsOpen(t *testing.T) {
 	require.ErrorContains(t, logIn(node.Postgres, "pw", "sslmode=disable"), "no encryption")
 
 	// Each of these demands the cluster's certificate, and takes no other.
-	stranger := secret.New().TLS()
+	stranger := (&config.Cluster{Secret: secret.New()}).TLS()
+	stranger.VerifyConnection = nil
 	stranger.InsecureSkipVerify = true
 	for _, addr := range []string{node.Addr, c.Config.Coordinators[0].Addr, c.Config.Control[0].Addr, c.Config.Control[0].Peer, router.HTTP} {
 		conn, err := (&tls.Dialer{Config: stranger}).DialContext(t.Context(), "tcp", addr)

@@ -35,6 +35,11 @@ func TestDemo(t *testing.T) {
 	assert.Contains(t, runShop(t, "demo", "--rate=50", "--pause=1s"), "Every promise held.")
 }
 
+// Five routers are enough to have their leases extended by a coordinator.
+func TestPeakDay(t *testing.T) {
+	assert.Contains(t, runShop(t, "peak", "--rate=300", "--tables=12", "--moves=1", "--routers=5"), "finish orders")
+}
+
 // Each kind of fault that can take a primary away does so once. Partitions and full disks need root.
 func TestChaos(t *testing.T) {
 	faults := withRoot(t, []string{"kill", "pause", "old-disk", "empty-disk"}, "isolate", "partition", "full-disk")

@@ -88,6 +88,9 @@ func (s script) run(t *testing.T) {
 	if strings.Contains(s.text, "OLD_CLEAVE") {
 		environ = append(environ, "OLD_CLEAVE="+clustertest.BuildRelease(t, clustertest.ReleaseOfFormat1)())
 	}
+	if strings.Contains(s.text, "CLEAVE_OF_FORMAT_6") {
+		environ = append(environ, "CLEAVE_OF_FORMAT_6="+clustertest.BuildRelease(t, clustertest.ReleaseOfFormat6)())
+	}
 	port, release, err := dev.ReservePorts(portsOfAScript)
 	require.NoError(t, err)
 	defer release()
@@ -125,12 +128,10 @@ func TestAnswers(t *testing.T) { runAll(t, false) }
 func TestWaits(t *testing.T) { runAll(t, true) }
 
 func TestKnownIssuesAreTheOpenScripts(t *testing.T) {
-	readme, err := os.ReadFile("../../README.md")
+	known, err := os.ReadFile("../../docs/known-issues.md")
 	require.NoError(t, err)
-	_, known, _ := strings.Cut(string(readme), "\n## Known issues\n")
-	known, _, _ = strings.Cut(known, "\n## ")
 	for _, s := range scripts(t) {
-		assert.Equal(t, s.open(), strings.Contains(known, s.path), "%s must be among the README's known issues if, and only if, it is expected to fail", s.path)
+		assert.Equal(t, s.open(), strings.Contains(string(known), s.path), "%s must be among the known issues if, and only if, it is expected to fail", s.path)
 	}
 }
 

@@ -28,13 +28,16 @@ type Options struct {
 	Cleave  string // the program
 	Seed    uint64
 	Rounds  int
+	Routers int // 0 for the usual number
 	Faults  []string
 	Targets []string
-	Pairs   float64 // the share of rounds with two faults
-	Rate    float64 // orders a second
-	Plain   bool    // load the plain shop
-	Sale    bool    // the traffic is a flash sale, the groups only flip and reverse, and every other round strikes in a flip
-	KeepIn  string  // a directory for the logs and the record; empty to keep them only after a failure
+	Pairs   float64   // the share of rounds with two faults
+	Rate    float64   // orders a second
+	Plain   bool      // load the plain shop
+	Sale    bool      // the traffic is a flash sale, the groups only flip and reverse, and every other round strikes in a flip
+	Day     bool      // add a sale day: see traffic.DayLoads and type day
+	Until   time.Time // if set, no round begins later
+	KeepIn  string    // a directory for the logs and the record; empty to keep them only after a failure
 }
 
 // saleProbes is the rate of each probe beside a sale.
@@ -48,6 +51,8 @@ type harness struct {
 	network *network
 	disks   *disks
 	clocks  clocks
+	brakes  brakes
+	day     *day // nil on other days
 	rig     *rig.Rig
 	traffic *traffic.Generator
 	mover   *mover
@@ -80,6 +85,7 @@ func Run(ctx context.Context, log io.Writer, o Options) (report *Report, err err
 		return nil, err
 	}
 	cluster := dev.Options{
+		Shape:    dev.Shape{Routers: o.Routers},
 		Launch:   dev.Launch{Binary: o.Cleave, Environ: []string{crashpoint.Env + "=" + h.points}},
 		Settings: map[string]string{"shared_buffers": "64MB", "min_wal_size": "32MB", "max_wal_size": "128MB"},
 	}
@@ -99,6 +105,15 @@ func Run(ctx context.Context, log io.Writer, o Options) (report *Report, err err
 			return nil, err
 		}
 		defer os.RemoveAll(string(h.clocks))
+	}
+	if slices.Contains(h.Faults, "slow-disk") {
+		if h.brakes, err = newBrakes(&cluster); err != nil {
+			return nil, err
+		}
+		defer os.RemoveAll(string(h.brakes))
+	}
+	if o.Day {
+		h.day, cluster.Settings["wal_level"] = &day{harness: h}, "logical"
 	}
 	h.say("seed %d: starting the cluster", o.Seed)
 	err = rig.With(ctx, cluster, func(r *rig.Rig) (records []*history.Record, err error) {
@@ -150,13 +165,18 @@ func (h *harness) prepare(ctx context.Context) error {
 	if err := h.saveDisks(ctx); err != nil {
 		return err
 	}
+	if h.Day {
+		if err := h.day.startFeed(ctx); err != nil {
+			return err
+		}
+	}
 	return h.trade(ctx)
 }
 
 func (h *harness) load(ctx context.Context) error {
 	size := schema.Default
 	size.Customers, size.Products, size.Orders, size.Tables = 2000, 2000, 2000, 11
-	size.Plain = h.Plain
+	size.Plain, size.Day = h.Plain, h.Day
 	if !h.Sale {
 		size.Stock = int64(h.Rate) * int64(h.Rounds) / 2 // the hottest products sell out during the run
 	}
@@ -182,6 +202,12 @@ func (h *harness) trade(ctx context.Context) (err error) {
 	if h.Sale {
 		config.Conns, config.Loads = 12, append(traffic.Probes(saleProbes), traffic.Load{Name: "flash", Rate: h.Rate, Conns: 32 + int(h.Rate/5)})
 	}
+	if h.Day {
+		for i := range config.Loads {
+			config.Loads[i].Rate /= 3
+		}
+		config.Conns, config.Loads = 32, append(config.Loads, traffic.DayLoads(h.Rate)...)
+	}
 	h.traffic, err = traffic.Start(ctx, config)
 	return err
 }
@@ -200,6 +226,11 @@ func (h *harness) saveDisks(ctx context.Context) error {
 			return err
 		}
 	}
+	if h.Day {
+		if err := h.day.arrange(ctx); err != nil {
+			return err
+		}
+	}
 	return h.revive(ctx)
 }
 
@@ -208,14 +239,22 @@ func (h *harness) play(ctx context.Context) (*history.Record, error) {
 	h.mover = newMover(h)
 	var moving sync.WaitGroup
 	moving.Go(func() { h.mover.run(ctx) })
+	if h.Day {
+		moving.Go(func() { h.day.run(ctx) })
+	}
 	var err error
 	played := 0
 	for r := range plan(h.Seed, h.kinds, h.Targets, h.Pairs) {
-		if played++; played > h.Rounds {
+		if played++; played > h.Rounds || !h.Until.IsZero() && time.Now().After(h.Until) {
 			break
 		}
 		if h.Sale {
 			r.midFlip = played%2 == 1
+		}
+		if h.Day && played == storeJoinsAt {
+			if err = h.day.addStore(ctx); err != nil {
+				break
+			}
 		}
 		if err = h.round(ctx, played, r); err != nil {
 			err = fmt.Errorf("round %d: %w", played, err)

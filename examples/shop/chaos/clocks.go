@@ -74,7 +74,7 @@ func (h *harness) clockError(name string) time.Duration {
 	for _, s := range h.rig.Config.Stores {
 		if i := slices.IndexFunc(s.Nodes, func(n config.Node) bool { return n.Name == name }); i >= 0 {
 			var now time.Time
-			conn, err := pgx.Connect(ctx, store.NodeURL(h.rig.Config, s.Nodes[i].Postgres))
+			conn, err := pgx.Connect(ctx, store.NodeURL(h.rig.Config.Latest(), s.Nodes[i].Postgres))
 			if err == nil && errors.Join(conn.QueryRow(ctx, "SELECT now()").Scan(&now), conn.Close(ctx)) == nil {
 				return time.Until(now)
 			}

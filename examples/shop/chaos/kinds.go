@@ -43,6 +43,8 @@ var kinds = []*kind{
 	{name: "blackout", targets: []string{primary, config.RoleControl}, event: history.Damage, needsRoot: true, strike: blackout},
 	{name: "switchover", targets: []string{primary}, event: history.Loss, strike: switchover},
 	{name: "clock-jump", targets: nodes, event: history.Loss, strike: jumpClock, undo: resetClock},
+	{name: "slow-disk", targets: nodes, event: history.Loss, strike: slowDisk, undo: quickDisk},
+	{name: "two-queues", targets: []string{config.RoleRouter}, event: history.Damage, needsRoot: true, strike: twoQueues, undo: reconnect},
 }
 
 // Kinds lists the kinds of fault. All but the unprivileged ones need namespaces, and so root.
@@ -122,6 +124,12 @@ func partition(h *harness, victim string, choice int) error {
 	}
 	peers := slices.DeleteFunc(h.rig.Names(""), func(name string) bool { return !strings.HasPrefix(name, group+"-") })
 	return h.network.cut(victim, peers, inbound, outbound)
+}
+
+// twoQueues cuts a router from the first coordinator or from all, so that it queues its hot rows elsewhere than the other routers do.
+func twoQueues(h *harness, victim string, choice int) error {
+	coordinators := h.rig.Names(config.RoleCoordinator)
+	return h.network.cut(victim, coordinators[:1+choice%len(coordinators)], inbound, outbound)
 }
 
 func reconnect(h *harness, victim string) error { return h.network.join(victim) }

@@ -35,9 +35,12 @@ type mover struct {
 	random   *rand.Rand
 	stop     chan struct{}
 	flipping chan flip
-	owners   sync.Map // each group's store, as last seen
+	owners   sync.Map   // each group's store, as last seen
+	turn     sync.Mutex // held while it may read the list of stores
+
+	mu       sync.Mutex
 	commands map[string]Tally
-	diverged error // a verification found a difference, which no fault excuses
+	diverged error // a verification found a difference, or the feed cannot go on, which no fault excuses
 	failures []failure
 }
 
@@ -70,6 +73,7 @@ func (m *mover) run(ctx context.Context) {
 			return
 		case <-time.After(betweenCommands):
 		}
+		m.turn.Lock()
 		if status, err := m.rig.Groups(ctx); err == nil {
 			for _, g := range status {
 				m.owners.Store(g.Name, g.Store)
@@ -79,6 +83,7 @@ func (m *mover) run(ctx context.Context) {
 				m.command(ctx, g, args)
 			}
 		}
+		m.turn.Unlock()
 	}
 }
 
@@ -126,13 +131,52 @@ func (m *mover) command(ctx context.Context, g rig.GroupStatus, args []string) {
 	if cutover {
 		args = append(args, "--force") // the flip is meant to shut the direct writers out
 		defer m.traffic.Mark(history.Cutover, verb, group)()
-		select {
-		case m.flipping <- flip{g.Store, ctx.Done()}:
-		default:
+		m.announce(flip{g.Store, ctx.Done()})
+	}
+	if cutover && m.Day && group == feedGroup {
+		m.carryFeed(ctx, g, append(args, "--carry-feeds"))
+	} else if _, err := m.tally(ctx, args...); err != nil {
+		for cutover && !m.settled(ctx, group) && sleep.For(ctx, poll) {
+			continue // the cutover may still finish, so its event lasts
 		}
 	}
-	tally, start := m.commands[verb], m.traffic.Now()
-	if _, err := m.rig.Cleave(ctx, args...); err == nil {
+}
+
+// announce tells a round that is waiting for a flip. On a sale day flips take longer, so it also tells one that comes meanwhile.
+func (m *mover) announce(f flip) {
+	select {
+	case m.flipping <- f:
+	default:
+		if m.Day {
+			go func() {
+				select {
+				case m.flipping <- f:
+				case <-f.ended:
+				}
+			}()
+		}
+	}
+}
+
+// carryFeed repeats a cutover until it has succeeded, since only then may the reader go on.
+func (m *mover) carryFeed(ctx context.Context, g rig.GroupStatus, args []string) {
+	for _, err := m.tally(ctx, args...); err != nil && sleep.For(ctx, betweenCommands); {
+		_, err = m.tally(ctx, args...)
+	}
+	err := m.day.feed.follow(ctx, g.Peer)
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	m.diverged = errors.Join(m.diverged, err)
+}
+
+// tally runs a command, and keeps count of how it went.
+func (m *mover) tally(ctx context.Context, args ...string) (string, error) {
+	start := m.traffic.Now()
+	out, err := m.rig.Cleave(ctx, args...)
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	tally := m.commands[args[0]]
+	if err == nil {
 		tally.Done++
 	} else {
 		tally.Failed++
@@ -141,11 +185,9 @@ func (m *mover) command(ctx context.Context, g rig.GroupStatus, args []string) {
 		if strings.Contains(err.Error(), "rows differ") {
 			m.diverged = errors.Join(m.diverged, err)
 		}
-		for cutover && !m.settled(ctx, group) && sleep.For(ctx, poll) {
-			continue // the cutover may still finish, so its event lasts
-		}
 	}
-	m.commands[verb] = tally
+	m.commands[args[0]] = tally
+	return out, err
 }
 
 // holdDirectUntilChecked keeps the direct writers away, for whom cleave would refuse a move. They are back for the copy.
@@ -181,8 +223,8 @@ func (m *mover) settled(ctx context.Context, group string) bool {
 func paired(g rig.GroupStatus) bool { return g.Phase == "following" || g.Phase == "flipped" }
 
 // awaitHold returns while a flip holds writes.
-func (m *mover) awaitHold(ctx context.Context) error {
-	ctx, cancel := context.WithTimeout(ctx, rig.CommandTime)
+func (m *mover) awaitHold(ctx context.Context, patience time.Duration) error {
+	ctx, cancel := context.WithTimeout(ctx, patience)
 	defer cancel()
 	for {
 		select {
@@ -191,7 +233,7 @@ func (m *mover) awaitHold(ctx context.Context) error {
 				return nil
 			}
 		case <-ctx.Done():
-			return fmt.Errorf("no flip held writes within %s", rig.CommandTime)
+			return fmt.Errorf("no flip held writes within %s", patience)
 		}
 	}
 }

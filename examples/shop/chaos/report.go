@@ -26,6 +26,7 @@ type Report struct {
 	Commands map[string]Tally           `json:"commands"`
 	Stalls   map[string][]time.Duration `json:"stalls_ns"`        // sorted, by kind of fault and target
 	Doubt    time.Duration              `json:"longest_doubt_ns"` // that a participant stayed prepared while one router or coordinator was lost
+	Steps    map[string]float64         `json:"steps,omitempty"`  // on a sale day, the sums of the metrics of hot rows and standbys
 	Summary  history.Summary            `json:"summary"`
 	Verdict  *judge.Verdict             `json:"verdict"`
 }
@@ -35,12 +36,19 @@ func (h *harness) judge(ctx context.Context, record *history.Record) (*Report, e
 	ctx, cancel := context.WithTimeout(ctx, 2*rig.CommandTime)
 	defer cancel()
 	leftovers := errors.Join(h.mover.diverged, h.mover.unexcused(record), h.awaitSettled(ctx), h.verifyCopies(ctx))
+	if h.Day {
+		heard, err := h.day.feed.drain(ctx)
+		record.Feed, leftovers = heard, errors.Join(leftovers, err)
+	}
 	verdict, err := h.rig.Check(ctx, record)
 	if err != nil {
 		return nil, errors.Join(leftovers, err)
 	}
 	report := &Report{Seed: h.Seed, MidFlip: h.midFlip, Commands: h.mover.commands, Doubt: h.longestDoubt, Summary: history.Summarize(0, record), Verdict: verdict}
 	report.addStalls(record)
+	if h.Day {
+		report.Steps, leftovers = h.day.steps, errors.Join(leftovers, h.day.restore(ctx, record, verdict))
+	}
 	return report, errors.Join(leftovers, verdict.Err())
 }
 
@@ -97,6 +105,9 @@ func (r *Report) addStalls(record *history.Record) {
 // Print writes the report for people.
 func (r *Report) Print(w io.Writer) {
 	r.Summary.Print(w)
+	for _, name := range slices.Sorted(maps.Keys(r.Steps)) {
+		fmt.Fprintf(w, "%9.0f %s\n", r.Steps[name], name)
+	}
 	fmt.Fprintln(w, "\nLongest time in which no checkout was committed:")
 	table := tabwriter.NewWriter(w, 0, 0, 2, ' ', 0)
 	fmt.Fprintln(table, "\tcount\tmedian\tp90\tmax")

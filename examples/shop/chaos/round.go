@@ -11,6 +11,7 @@ import (
 	"github.com/jackc/pgx/v5"
 
 	"cleave/examples/shop/history"
+	"cleave/examples/shop/rig"
 	"cleave/internal/base/config"
 	"cleave/internal/base/sleep"
 )
@@ -51,10 +52,14 @@ func (h *harness) round(ctx context.Context, number int, r round) error {
 			return err
 		}
 	}
-	if r.midFlip {
-		if err := h.mover.awaitHold(ctx); err != nil {
+	if r.midFlip && h.Day {
+		r.midFlip = h.mover.awaitHold(ctx, flipPatience) == nil
+	} else if r.midFlip {
+		if err := h.mover.awaitHold(ctx, rig.CommandTime); err != nil {
 			return err
 		}
+	}
+	if r.midFlip {
 		h.midFlip++
 	}
 	h.paired = len(strikes) > 1

@@ -19,6 +19,7 @@ type Record struct {
 	Start  Time    `json:"start"`
 	End    Time    `json:"end"` // when arrivals stopped
 	Events []Event `json:"events,omitempty"`
+	Feed   []int64 `json:"feed,omitempty"` // the refs of the purchases that a change feed brought, in order
 	Ops    []Op    `json:"-"`
 }
 
@@ -51,7 +52,7 @@ const (
 
 // Reads reports whether operations of this kind change nothing.
 func (k Kind) Reads() bool {
-	return k == ReadBack || k == Follow || k == JoinKey || k == JoinNewest || k == PointRead || k == Audit
+	return k == ReadBack || k == Follow || k == JoinKey || k == JoinNewest || k == PointRead || k == Audit || k == Watch || k == Tally || k == Refresh
 }
 
 // Outcome is what the client was told.
@@ -87,6 +88,8 @@ type Op struct {
 	Revision int64   `json:"revision,omitempty"`
 	Balance  int64   `json:"balance,omitempty"`
 	Seen     []Sight `json:"seen,omitempty"`
+	Counts   []Count `json:"counts,omitempty"`
+	Commit   Time    `json:"commit,omitempty"` // when a sale day's write was sent to commit
 }
 
 // Answered reports whether the client got a proper answer.

@@ -14,11 +14,14 @@ import (
 type Wait struct{ Start, End Time }
 
 // Waits returns the wait of each checkout, in due order.
-func (r *Record) Waits() []Wait {
+func (r *Record) Waits() []Wait { return r.WaitsOf(Checkout) }
+
+// WaitsOf is Waits for any kind that places orders.
+func (r *Record) WaitsOf(kind Kind) []Wait {
 	var checkouts []*Op
 	var next Time
 	for i := range r.Ops {
-		if op := &r.Ops[i]; op.Kind == Checkout {
+		if op := &r.Ops[i]; op.Kind == kind {
 			checkouts = append(checkouts, op)
 			if op.Outcome != Declined {
 				next = max(next, op.End)
@@ -31,7 +34,7 @@ func (r *Record) Waits() []Wait {
 	}
 	waits := make([]Wait, len(checkouts))
 	for i, op := range slices.Backward(checkouts) {
-		if op.Outcome == Done {
+		if op.Outcome == Done || kind == Purchase && op.Answered() { // one bin is on sale at a time, and may have sold out
 			next = min(next, op.End)
 		}
 		waits[i] = Wait{op.Due, next}

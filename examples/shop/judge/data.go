@@ -25,6 +25,8 @@ type Data struct {
 	Stock        map[int64]Stock
 	Revisions    map[PaddingRow]int64
 
+	Day Day // empty but after a sale day
+
 	// The plain shop has none of these.
 	Keys    map[int64]uuid.UUID // by order
 	Audited map[int64]int64     // by order: the audit_ref of a reservation
@@ -116,6 +118,9 @@ func readOnce(ctx context.Context, conn *pgx.Conn) (*Data, error) {
 		var audit int64
 		scan("SELECT id, idempotency_key FROM orders", func() { d.Keys[id] = key }, &id, (*[16]byte)(&key))
 		scan("SELECT order_id, audit_ref FROM reservations WHERE audit_ref <> 0", func() { d.Audited[id] = audit }, &id, &audit)
+	}
+	if size.Day {
+		d.Day = readDay(scan)
 	}
 	for _, table := range size.Padding() {
 		scan("SELECT id, revision FROM "+table, func() { d.Revisions[PaddingRow{table, id}] = revision }, &id, &revision)

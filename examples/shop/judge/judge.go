@@ -76,6 +76,9 @@ func Judge(data *Data, records ...*history.Record) *Verdict {
 		j.checkReads(r)
 		j.checkDirect(r)
 		j.checkStalls(r)
+		if data.Size.Day {
+			j.checkDay(r)
+		}
 	}
 	return &j.verdict
 }

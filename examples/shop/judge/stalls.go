@@ -16,7 +16,7 @@ func (j *judge) checkStalls(r *history.Record) {
 	covered := func(start, end history.Time, mostLost int) bool {
 		return overlapping(cutovers, start, end) > 0 && overlapping(losses, start, end) <= mostLost && overlapping(damage, start, end) == 0
 	}
-	for _, w := range r.Waits() {
+	for _, w := range append(r.Waits(), r.WaitsOf(history.Purchase)...) {
 		if covered(w.Start, w.End, 1) {
 			j.require(P5, w.Length() <= StallLimit, "no checkout was committed for %s from %s", history.Millis(w.Length()), w.Start)
 		}

@@ -31,12 +31,25 @@ var shares = []traffic.Load{
 	{Name: "job", Rate: 0.026}, {Name: "audit", Rate: 0.002}, {Name: "slow", Rate: 0.002},
 }
 
+// Mix returns those loads. The slow ones have a connection for each second of their arrivals, and the others name no number.
+func Mix(rate float64) []traffic.Load {
+	loads := slices.Clone(shares)
+	for i := range loads {
+		l := &loads[i]
+		if l.Rate *= rate; l.Name == "slow" || l.Name == "audit" {
+			l.Conns = 1 + int(l.Rate)
+		}
+	}
+	return loads
+}
+
 // Options describe the day.
 type Options struct {
 	Cleave  string
 	Rate    float64 // transactions a second
 	Tables  int
 	Routers int
+	Moves   int      // how many of the groups move
 	Without []string // loads
 	KeepIn  string
 }
@@ -44,11 +57,8 @@ type Options struct {
 // Loads returns the day's traffic.
 func (o Options) Loads() []traffic.Load {
 	loads := append(traffic.Probes(probes), traffic.Load{Name: "migrate", Rate: migrations, Conns: 1})
-	for _, l := range shares {
-		l.Rate *= o.Rate
-		if l.Conns = 2*o.Routers + 4 + int(l.Rate/10); l.Name == "slow" || l.Name == "audit" {
-			l.Conns += int(l.Rate)
-		}
+	for _, l := range Mix(o.Rate) {
+		l.Conns += 2*o.Routers + 4 + int(l.Rate/10)
 		loads = append(loads, l)
 	}
 	return slices.DeleteFunc(loads, func(l traffic.Load) bool { return l.Name == "direct" || slices.Contains(o.Without, l.Name) })
@@ -67,26 +77,29 @@ func Run(ctx context.Context, out io.Writer, o Options) error {
 		if err != nil {
 			return nil, err
 		}
-		err = split(ctx, r, g)
+		err = split(ctx, out, r, g, o.Moves)
 		record := g.Stop()
 		return []*history.Record{record}, errors.Join(err, report(ctx, out, r, record))
 	})
 }
 
-func split(ctx context.Context, r *rig.Rig, g *traffic.Generator) error {
+func split(ctx context.Context, out io.Writer, r *rig.Rig, g *traffic.Generator, moves int) error {
 	var steps, last [][]string
-	for i, group := range r.Size.Groups() {
+	groups := r.Size.Groups()
+	for i, group := range groups[:min(moves, len(groups))] {
 		to := r.Config.Stores[1+i%(len(r.Config.Stores)-1)].Name
 		steps = append(steps, rig.Declare(group), []string{"move", group.Name, "--to", to}, []string{"flip", group.Name})
 		last = append(last, []string{"finish", group.Name})
 	}
+	reversed := last[min(2, len(last)-1)][1]
 	sleep.For(ctx, calm)
 	defer sleep.For(ctx, calm)
-	for _, args := range slices.Concat(steps, [][]string{{"reverse", "billing"}, {"flip", "billing"}}, last) {
+	for _, args := range slices.Concat(steps, [][]string{{"reverse", reversed}, {"flip", reversed}}, last) {
 		group := args[1]
 		if args[0] == "group" {
 			group = args[2]
 		}
+		fmt.Fprintln(out, time.Now().Format(time.TimeOnly), args[0], group)
 		end := g.Mark(history.Cutover, args[0], group)
 		_, err := r.Cleave(ctx, args...)
 		if end(); err != nil {

@@ -159,6 +159,7 @@ func (r *Rig) Wipe(ctx context.Context) error {
 type GroupStatus struct {
 	Name   string   `json:"name"`
 	Store  string   `json:"store"`
+	Peer   string   `json:"peer"`
 	Epoch  int64    `json:"epoch"`
 	Phase  string   `json:"phase"`
 	Tables []string `json:"tables"`
@@ -170,6 +171,10 @@ type Status struct {
 	Stores []struct {
 		Name    string `json:"name"`
 		Primary string `json:"primary"`
+		Nodes   []struct {
+			Role       string `json:"role"`
+			KeepsSlots bool   `json:"keeps_slots"`
+		} `json:"nodes"`
 	} `json:"stores"`
 	Problems []string `json:"problems"`
 }

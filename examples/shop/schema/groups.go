@@ -17,8 +17,9 @@ CREATE TABLE %[1]s (
     revision   bigint NOT NULL DEFAULT 0,
     balance    bigint NOT NULL DEFAULT 0,
     updated_at timestamptz NOT NULL DEFAULT now()
-);
-INSERT INTO %[1]s (id, label) SELECT n, '%[1]s/' || n FROM generate_series(1, %[2]d) n`
+)`
+
+const paddingRowsSQL = `INSERT INTO %[1]s (id, label) SELECT n, '%[1]s/' || n FROM generate_series(1, %[2]d) n`
 
 // Group is a set of tables that one team owns.
 type Group struct {
@@ -65,6 +66,11 @@ func (s Size) Groups() []Group {
 		{"orders", []string{"orders", "order_lines"}},
 		{"inventory", []string{"stock", "reservations"}},
 		{"billing", []string{"invoices"}},
+	}
+	if s.Day {
+		for i, tables := range DayTables {
+			groups[i].Tables = append(groups[i].Tables, tables...)
+		}
 	}
 	for i, table := range s.Padding() {
 		g := i % s.teams()

@@ -6,6 +6,7 @@ import (
 	_ "embed"
 	"errors"
 	"fmt"
+	"slices"
 	"strconv"
 	"strings"
 
@@ -16,7 +17,9 @@ import (
 const (
 	plainVersion = 2
 	usualVersion = 3
+	dayVersion   = 4
 	coreTables   = 8
+	tablesAtOnce = 100 // in one transaction
 
 	// FlashProducts is how many products, numbered from 1, take part in the flash sale.
 	FlashProducts = 300
@@ -40,6 +43,7 @@ type Size struct {
 	Tables    int   // padding tables make up the number
 	Teams     int   // the groups that the padding is spread over
 	Plain     bool  // leave out what usual.sql adds
+	Day       bool  // add a sale day's tables to the usual ones
 }
 
 // Default is a shop that loads in about a second and does not sell out.
@@ -74,8 +78,15 @@ func Load(ctx context.Context, dsn string, size Size) error {
 	if size.Plain {
 		steps = []string{tablesSQL, describe(plainVersion), rowsSQL}
 	}
-	for _, table := range size.Padding() {
-		steps = append(steps, fmt.Sprintf(paddingSQL, table, PaddingRows))
+	if size.Day {
+		steps = append(append(steps, daySteps(conn.Config().Password)...), fmt.Sprint("UPDATE shop_size SET version = ", dayVersion))
+	}
+	for tables := range slices.Chunk(size.Padding(), tablesAtOnce) {
+		var create, fill []string
+		for _, table := range tables {
+			create, fill = append(create, fmt.Sprintf(paddingSQL, table)), append(fill, fmt.Sprintf(paddingRowsSQL, table, PaddingRows))
+		}
+		steps = append(steps, strings.Join(create, ";"), strings.Join(fill, ";"))
 	}
 	for _, sql := range append(steps, "ANALYZE") {
 		if _, err := conn.Exec(ctx, sql); err != nil {
@@ -124,8 +135,8 @@ func Exists(ctx context.Context, dsn string) (exists bool, err error) {
 // ReadSize returns the size that the shop was loaded with.
 func ReadSize(ctx context.Context, conn *pgx.Conn) (Size, error) {
 	var s Size
-	const sql = "SELECT customers, products, stock, orders, tables, teams, version = $1 FROM shop_size WHERE version IN ($1, $2)"
-	err := conn.QueryRow(ctx, sql, plainVersion, usualVersion).Scan(&s.Customers, &s.Products, &s.Stock, &s.Orders, &s.Tables, &s.Teams, &s.Plain)
+	const sql = "SELECT customers, products, stock, orders, tables, teams, version = $1, version = $3 FROM shop_size WHERE version IN ($1, $2, $3)"
+	err := conn.QueryRow(ctx, sql, plainVersion, usualVersion, dayVersion).Scan(&s.Customers, &s.Products, &s.Stock, &s.Orders, &s.Tables, &s.Teams, &s.Plain, &s.Day)
 	if errors.Is(err, pgx.ErrNoRows) {
 		return s, errors.New("another version of this program loaded the shop: load it again into an empty database")
 	}

@@ -17,11 +17,12 @@ func peakCommand() *cobra.Command {
 	flags.Float64Var(&o.Rate, "rate", 1000, "transactions a second")
 	flags.IntVar(&o.Tables, "tables", 420, "tables in all")
 	flags.IntVar(&o.Routers, "routers", 2, "routers")
+	flags.IntVar(&o.Moves, "moves", 9, "how many groups move")
 	flags.StringSliceVar(&o.Without, "without", nil, "loads to leave out")
 	flags.StringVar(&o.KeepIn, "keep", "", "keep the logs and the record in this directory, even if the run passes")
 	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
-		if o.Tables < 10 || o.Routers < 1 {
-			return errors.New("--tables must be at least 10, and --routers at least 1")
+		if o.Tables < 10 || o.Routers < 1 || o.Moves < 1 {
+			return errors.New("--tables must be at least 10, and --routers and --moves at least 1")
 		}
 		loads := o.Loads()
 		for _, name := range o.Without {

@@ -6,6 +6,8 @@ import (
 	"io"
 	"os"
 	"runtime"
+	"slices"
+	"strconv"
 	"strings"
 	"time"
 
@@ -14,6 +16,7 @@ import (
 
 	"cleave/examples/shop/history"
 	"cleave/examples/shop/judge"
+	"cleave/examples/shop/peak"
 	"cleave/examples/shop/schema"
 	"cleave/examples/shop/traffic"
 )
@@ -56,6 +59,8 @@ func runCommand() *cobra.Command {
 	flags.DurationVar(&config.Timeout, "timeout", 10*time.Second, "how long a client waits for a connection, and for an answer")
 	flags.IntVar(&config.Generator, "generator", 0, "a different number for each generator that runs at the same time")
 	flags.Uint64Var(&config.Seed, "seed", 1, "seed of the arrivals")
+	flags.DurationVar(&config.Ramp, "ramp", 0, "let the rates rise from nothing over this long")
+	without := flags.StringSlice("without", nil, "loads to leave out")
 	duration := flags.Duration("duration", 10*time.Second, "how long to run; Ctrl-C ends it early and keeps the record")
 	cutovers := flags.Bool("cutovers", true, "a cutover may come at any time, so P5 applies throughout; turn it off for an overload")
 	warmUp := warmUpFlag(cmd)
@@ -63,6 +68,15 @@ func runCommand() *cobra.Command {
 		if config.Loads, err = parseLoads(*specs); err != nil {
 			return err
 		}
+		for _, name := range *without {
+			if err := (traffic.Load{Name: name, Rate: 1}).Validate(); err != nil {
+				return err
+			}
+		}
+		if config.Ramp < 0 {
+			return errors.New("--ramp must not be negative")
+		}
+		config.Loads = slices.DeleteFunc(config.Loads, func(l traffic.Load) bool { return slices.Contains(*without, l.Name) })
 		file, err := history.Create(args[0])
 		if err != nil {
 			return fmt.Errorf("name a new file for the record: %w", err)
@@ -83,6 +97,10 @@ func runCommand() *cobra.Command {
 func parseLoads(specs []string) ([]traffic.Load, error) {
 	var loads []traffic.Load
 	for _, spec := range specs {
+		if rate, err := strconv.ParseFloat(strings.TrimPrefix(spec, "peak="), 64); err == nil && strings.HasPrefix(spec, "peak=") {
+			loads = append(loads, peak.Mix(rate)...)
+			continue
+		}
 		load, err := traffic.ParseLoad(spec)
 		if err != nil {
 			return nil, err

@@ -46,6 +46,9 @@ func newClient(g *Generator, load Load, queue <-chan history.Time, l *link) *cli
 func (c *client) serve() {
 	defer c.rival.close()
 	arrive := loads[c.load.Name]
+	if arrive == nil {
+		arrive = dayLoads[c.load.Name]
+	}
 	for c.due = range c.queue {
 		arrive(c)
 	}
@@ -71,6 +74,9 @@ func (c *client) attempt(l *link, op *history.Op, run func(*session) error) {
 	}
 	op.Via, op.Start = l.via, c.Now()
 	s := session{conn: l.conn, link: l, op: op}
+	if c.size.Day {
+		s.now = c.Now
+	}
 	if err == nil {
 		// A deadline on the socket costs far less than a context for each statement.
 		_ = l.conn.PgConn().Conn().SetDeadline(time.Now().Add(c.config.Timeout))
@@ -108,12 +114,16 @@ type session struct {
 	conn       *pgx.Conn
 	link       *link
 	op         *history.Op
-	committing bool // something that can commit has been sent
+	now        func() history.Time // set on a sale day
+	committing bool                // something that can commit has been sent
 }
 
 // beginCommit also tells the clients that chase commits.
 func (s *session) beginCommit() {
 	s.committing = true
+	if s.now != nil {
+		s.op.Commit = s.now()
+	}
 	if s.op.Kind == history.Checkout || s.op.Kind == history.Cancel {
 		s.link.committing.Store(&commit{s.op.Order, s.link.via})
 	}

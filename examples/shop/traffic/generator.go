@@ -43,6 +43,7 @@ type Config struct {
 	Literals  bool          // use the simple protocol in place of prepared statements
 	Timeout   time.Duration // for an answer
 	Patience  time.Duration // for an arrival to get a connection; by default the same
+	Ramp      time.Duration // over which the rates rise from nothing
 	Generator int           // different for each generator that shares the database
 	Seed      uint64
 	Watch     func(*history.Op) // if set, clients call it with each finished operation
@@ -59,6 +60,7 @@ type Generator struct {
 	lastRef atomic.Int64
 	orders  atomic.Int64
 	crowd   crowd
+	day     day
 
 	recalled atomic.Int64 // the time of the last Recall, from epoch
 
@@ -74,7 +76,7 @@ type Generator struct {
 func Start(ctx context.Context, config Config) (*Generator, error) {
 	config.Timeout = cmp.Or(config.Timeout, defaultTimeout)
 	config.Patience = cmp.Or(config.Patience, config.Timeout)
-	g := &Generator{config: config, epoch: time.Now(), recent: newRecent(len(config.Routers))}
+	g := &Generator{config: config, epoch: time.Now(), recent: newRecent(len(config.Routers)), day: day{shown: make(chan struct{})}}
 	if err := g.survey(ctx); err != nil {
 		return nil, err
 	}
@@ -134,6 +136,9 @@ func (g *Generator) survey(ctx context.Context) error {
 		if err := load.Validate(); err != nil {
 			return err
 		}
+		if dayLoads[load.Name] != nil && !g.size.Day {
+			return fmt.Errorf("the %s load is part of `shop chaos --day`", load.Name)
+		}
 		if load.Name == "direct" && len(g.config.Stores) == 0 {
 			return errors.New("the direct load needs the stores' DSNs: give --store for each")
 		}
@@ -155,6 +160,9 @@ func (g *Generator) addClients(load Load, queue <-chan history.Time) error {
 	targets, err := parseTargets(dsns, g.config.Literals)
 	if err != nil {
 		return err
+	}
+	for _, target := range targets {
+		dayLogin(load.Name, target)
 	}
 	var shared float64
 	for _, l := range g.config.Loads {
@@ -192,13 +200,25 @@ func (g *Generator) schedule(ctx context.Context, stream int, rate float64, queu
 	defer close(queue)
 	random := rand.New(rand.NewPCG(g.config.Seed, uint64(g.config.Generator<<32|stream)))
 	for due := g.record.Start; ; {
-		due += history.Time(random.ExpFloat64() / rate * float64(time.Second))
+		gap := random.ExpFloat64()
+		if g.config.Loads[stream].Name == "purchase" {
+			gap = 1 // waves are so few that a random gap would pass for a stall
+		}
+		due += history.Time(gap / rate * float64(time.Second))
+		if into := due.Sub(g.record.Start); into < g.config.Ramp && random.Int64N(int64(g.config.Ramp)) > int64(into) {
+			continue
+		}
 		if wait := due.Sub(g.Now()); ctx.Err() != nil || wait > 0 && !sleep.For(ctx, wait) {
 			return
 		}
 		queue <- due
-		if g.config.Loads[stream].Name == "flash" {
+		switch g.config.Loads[stream].Name {
+		case "flash":
 			for range g.crowd.coming.Swap(0) {
+				queue <- due
+			}
+		case "purchase":
+			for range waveSize - 1 {
 				queue <- due
 			}
 		}

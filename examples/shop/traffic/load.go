@@ -84,7 +84,7 @@ func ParseLoad(spec string) (Load, error) {
 // Validate says what is wrong with the load.
 func (l Load) Validate() error {
 	switch {
-	case loads[l.Name] == nil:
+	case loads[l.Name] == nil && dayLoads[l.Name] == nil:
 		return fmt.Errorf("no load is called %q: choose from %s", l.Name, strings.Join(LoadNames(), ", "))
 	case l.Style != "" && styles[l.Style] == nil:
 		return fmt.Errorf("no style is called %q: choose from %s", l.Style, strings.Join(StyleNames(), ", "))

@@ -6,6 +6,17 @@ import (
 	"time"
 )
 
+// CrowdGap is the least time between a crowd's trips of one kind to a store. To wake a backend costs as much as a dozen orders' work there.
+const CrowdGap = 2 * time.Millisecond
+
+// GapIf returns CrowdGap for a caller that is patient, and otherwise none.
+func GapIf(patient bool) time.Duration {
+	if patient {
+		return CrowdGap
+	}
+	return 0
+}
+
 // Queue gathers items while earlier runs are under way. It starts no goroutine: whoever finds room runs all that have
 // gathered, and then hands its place to the next in line.
 type Queue[T any] struct {

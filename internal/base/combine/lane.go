@@ -3,6 +3,8 @@ package combine
 import (
 	"sync"
 	"time"
+
+	"cleave/internal/base/stack"
 )
 
 // A Round does one job for all who joined it before it began.
@@ -82,6 +84,7 @@ func (l *Lane[Job]) advance() {
 }
 
 func (l *Lane[Job]) serve() {
+	stack.Grow()
 	l.mu.Lock()
 	r := l.next
 	l.next, l.starting = nil, false

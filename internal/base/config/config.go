@@ -1,7 +1,11 @@
 // Package config reads the cluster file, which names every process of a cluster.
 package config
 
-import "cleave/internal/base/secret"
+import (
+	"sync/atomic"
+
+	"cleave/internal/base/secret"
+)
 
 // Version is the format of the cluster file.
 const Version = 1
@@ -25,6 +29,9 @@ type Cluster struct {
 	HotRows      HotRows       `yaml:"hot_rows,omitempty"`
 	Archive      Archive       `yaml:"archive,omitempty"`
 	RowVersions  []string      `yaml:"row_versions,omitempty"` // patterns for the tables whose xmin is only a row's version
+
+	ring    secret.Ring              // as in SecretFile
+	edition *atomic.Pointer[edition] // see Watch
 }
 
 // Store is a managed group of nodes, or an external database with its own failover.

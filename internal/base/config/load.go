@@ -6,6 +6,7 @@ import (
 	"net/url"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 
 	"cleave/internal/base/secret"
@@ -89,11 +90,12 @@ func (c *Cluster) readSecrets(root yamlfile.Place, public bool) {
 		at.Errorf("every user can read this file; move the secret to a secret_file, or chmod o-r this file")
 	case c.SecretFile != "":
 		at = root.Key("secret_file")
-		c.Secret = secret.Secret(readPrivate(at, c.SecretFile))
+		readPrivate(at, c.SecretFile, func(text string) (ok bool) { c.ring, ok = secret.ParseRing(text); return ok })
+		c.Secret = c.ring.InUse
 	case c.Secret == "":
 		at.Errorf("secret_file is missing; `cleave init` writes one")
 	}
-	if c.Secret != "" && len(c.Secret) < minSecretLength {
+	if slices.ContainsFunc(c.Secrets().Accepted(), func(s secret.Secret) bool { return len(s) < minSecretLength }) {
 		at.Errorf("the secret must have at least %d characters; `openssl rand -hex 32` makes one", minSecretLength)
 	}
 	for i := range c.Stores {
@@ -114,13 +116,15 @@ func (s *Store) readPassword(at yamlfile.Place, public bool) {
 	case inline && public:
 		at.Key("external").Errorf("every user can read this file; move the password to a password_file, or chmod o-r this file")
 	case s.PasswordFile != "":
-		u.User = url.UserPassword(u.User.Username(), readPrivate(at.Key("password_file"), s.PasswordFile))
+		u.User = url.UserPassword(u.User.Username(), readPrivate(at.Key("password_file"), s.PasswordFile, isOneLine))
 		s.External = u.String()
 	}
 }
 
-// readPrivate returns the one line that a file holds.
-func readPrivate(at yamlfile.Place, path string) string {
+func isOneLine(text string) bool { return text != "" && !strings.ContainsAny(text, "\r\n\x00\uFEFF") }
+
+// readPrivate returns what a file holds, without the end of its last line.
+func readPrivate(at yamlfile.Place, path string, isValid func(string) bool) string {
 	text, err := os.ReadFile(path)
 	line := strings.TrimRight(string(text), "\r\n")
 	switch {
@@ -128,7 +132,7 @@ func readPrivate(at yamlfile.Place, path string) string {
 		at.Errorf("%v", err)
 	case readableByAll(path):
 		at.Errorf("every user can read %s; run chmod o-r %[1]s", path)
-	case line == "" || strings.ContainsAny(line, "\r\n\x00\uFEFF"):
+	case !isValid(line):
 		at.Errorf("%s must hold exactly one line of plain text, with no byte order mark", path)
 	}
 	return line

@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"net"
 	"slices"
 	"strings"
 	"sync"
@@ -16,6 +17,8 @@ import (
 	"github.com/jackc/pgx/v5/pgconn"
 
 	"cleave/internal/base/config"
+	"cleave/internal/base/sleep"
+	"cleave/internal/base/socket"
 )
 
 // A coordinator is given up after maxUnanswered pings. Counting them, and not the time, keeps a router that was
@@ -44,14 +47,13 @@ type Client struct {
 	done  sync.WaitGroup
 }
 
-// Open starts to connect, and does not wait.
-func Open(c *config.Cluster) *Client {
+// Open starts to connect, and does not wait. Stores returns the names that go with the indexes in calls.
+func Open(c *config.Cluster, stores func() []string) *Client {
 	ctx, stop := context.WithCancel(context.Background())
 	client := &Client{peers: make([]atomic.Pointer[Peer], len(c.Coordinators)), stop: stop}
-	dialer := &tls.Dialer{Config: tlsConfig(c.Secret)}
-	stores := []byte(strings.Join(storeNames(c), "\n"))
+	security := tlsConfig(c)
 	for i, coordinator := range c.Coordinators {
-		client.done.Go(func() { follow(ctx, dialer, coordinator, stores, &client.peers[i]) })
+		client.done.Go(func() { follow(ctx, security, coordinator, stores, &client.peers[i]) })
 	}
 	return client
 }
@@ -90,13 +92,13 @@ func (p *Peer) Reaches(stores ...int) bool {
 	return !slices.ContainsFunc(stores, func(store int) bool { return store != AnyStore && (store >= len(reach) || reach[store] == 0) })
 }
 
-func follow(ctx context.Context, dialer *tls.Dialer, coordinator config.Process, stores []byte, slot *atomic.Pointer[Peer]) {
+func follow(ctx context.Context, security *tls.Config, coordinator config.Process, stores func() []string, slot *atomic.Pointer[Peer]) {
 	for ctx.Err() == nil {
 		dialing, cancel := context.WithTimeout(ctx, dialTimeout)
-		conn, err := dialer.DialContext(dialing, "tcp", coordinator.Addr)
+		conn, err := dial(dialing, security, coordinator.Addr)
 		cancel()
 		if err == nil {
-			p := &Peer{link: newLink(conn.(*tls.Conn)), stores: stores, calls: map[uint64]chan frame{}}
+			p := &Peer{link: newLink(conn), stores: stores, calls: map[uint64]chan frame{}}
 			err = p.run(ctx, func() { slot.Store(p) })
 			if slot.Swap(nil) != nil && ctx.Err() == nil {
 				slog.Warn("lost a coordinator", "coordinator", coordinator.Name, "error", err)
@@ -110,10 +112,23 @@ func follow(ctx context.Context, dialer *tls.Dialer, coordinator config.Process,
 	}
 }
 
+func dial(ctx context.Context, security *tls.Config, addr string) (*tls.Conn, error) {
+	plain, err := new(net.Dialer).DialContext(ctx, "tcp", addr)
+	if err != nil {
+		return nil, err
+	}
+	conn := tls.Client(socket.New(plain), security)
+	if err := conn.HandshakeContext(ctx); err != nil {
+		_ = plain.Close()
+		return nil, err
+	}
+	return conn, nil
+}
+
 // Peer is one connection to a coordinator. Calls that rely on each other's state stay with one.
 type Peer struct {
 	*link
-	stores     []byte // the body of a ping
+	stores     func() []string
 	unanswered atomic.Int32
 	reach      atomic.Pointer[[]byte]
 
@@ -148,11 +163,11 @@ func (p *Peer) run(ctx context.Context, alive func()) error {
 func (p *Peer) ping(ctx context.Context) {
 	defer p.close()
 	for p.unanswered.Add(1) <= maxUnanswered {
-		p.send(kindPing, 0, p.stores)
+		p.send(kindPing, 0, []byte(strings.Join(p.stores(), "\n")))
 		select {
 		case <-ctx.Done():
 			return
-		case <-time.After(pingEvery):
+		case <-sleep.Beat(pingEvery):
 		}
 	}
 }

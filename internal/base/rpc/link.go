@@ -10,7 +10,6 @@ import (
 	"sync"
 
 	"cleave/internal/base/config"
-	"cleave/internal/base/secret"
 )
 
 // protocol is offered in the TLS handshake, and ends with the version of the frames.
@@ -31,17 +30,10 @@ const (
 	kindUnknown = 'U' // there is no such method, so the call has not run
 )
 
-func tlsConfig(s secret.Secret) *tls.Config {
-	c := s.TLS()
+func tlsConfig(cluster *config.Cluster) *tls.Config {
+	c := cluster.TLS()
 	c.NextProtos = []string{protocol}
 	return c
-}
-
-func storeNames(c *config.Cluster) (names []string) {
-	for _, s := range c.Stores {
-		names = append(names, s.Name)
-	}
-	return names
 }
 
 type frame struct {

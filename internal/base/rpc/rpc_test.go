@@ -5,6 +5,7 @@ import (
 	"context"
 	"fmt"
 	"net"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -32,10 +33,10 @@ func start(t testing.TB, count int) (*config.Cluster, []*coordinator) {
 	var all []*coordinator
 	for i := range count {
 		name, co := fmt.Sprint(i), &coordinator{entered: make(chan struct{}, 1)}
-		s := rpc.NewServer(c, func() []bool {
+		s := rpc.NewServer(c, func(string) bool {
 			co.frozen.RLock()
 			defer co.frozen.RUnlock()
-			return []bool{!co.cutOff.Load()}
+			return !co.cutOff.Load()
 		})
 		s.Handle("name", func(context.Context, []byte) ([]byte, error) { return []byte(name), nil })
 		s.Handle("echo", func(_ context.Context, request []byte) ([]byte, error) { return request, nil })
@@ -59,7 +60,7 @@ func start(t testing.TB, count int) (*config.Cluster, []*coordinator) {
 }
 
 func open(t testing.TB, c *config.Cluster) *rpc.Client {
-	client := rpc.Open(c)
+	client := rpc.Open(c, c.StoreNames)
 	t.Cleanup(client.Close)
 	return client
 }
@@ -140,7 +141,7 @@ func TestStoresAreKnownByNameWhileOneIsTakenOut(t *testing.T) {
 	}
 	after := *before
 	after.Stores = []config.Store{{Name: "first"}, {Name: "last"}}
-	go rpc.NewServer(&after, func() []bool { return []bool{true, true} }).Serve(t.Context(), listener)
+	go rpc.NewServer(&after, func(name string) bool { return slices.Contains(after.StoreNames(), name) }).Serve(t.Context(), listener)
 	client := open(t, before)
 	require.Eventually(t, func() bool { return client.Reaches(0) }, time.Minute, 5*time.Millisecond)
 	require.False(t, client.Reaches(1))

@@ -8,7 +8,6 @@ import (
 	"errors"
 	"log/slog"
 	"net"
-	"slices"
 	"strings"
 	"sync/atomic"
 	"time"
@@ -17,6 +16,7 @@ import (
 
 	"cleave/internal/base/config"
 	"cleave/internal/base/sleep"
+	"cleave/internal/base/socket"
 )
 
 const (
@@ -33,14 +33,13 @@ type Handler func(ctx context.Context, request []byte) ([]byte, error)
 // Server is a coordinator's end.
 type Server struct {
 	tls      *tls.Config
-	stores   []string
-	reaches  func() []bool
+	reaches  func(store string) bool
 	handlers map[string]Handler
 }
 
-// NewServer returns a server with no methods. Reaches says, by store, whether this process can use it now.
-func NewServer(c *config.Cluster, reaches func() []bool) *Server {
-	return &Server{tls: tlsConfig(c.Secret), stores: storeNames(c), reaches: reaches, handlers: map[string]Handler{}}
+// NewServer returns a server with no methods. Reaches says whether this process can use a store now.
+func NewServer(c *config.Cluster, reaches func(store string) bool) *Server {
+	return &Server{tls: tlsConfig(c), reaches: reaches, handlers: map[string]Handler{}}
 }
 
 // Handle adds a method. Call it before Serve.
@@ -52,7 +51,7 @@ func (s *Server) Serve(ctx context.Context, listener net.Listener) {
 	for ctx.Err() == nil {
 		conn, err := listener.Accept()
 		if err == nil {
-			go s.serve(ctx, tls.Server(conn, s.tls))
+			go s.serve(ctx, tls.Server(socket.New(conn), s.tls))
 		} else if ctx.Err() == nil {
 			slog.Warn("cannot accept a router's connection", "error", err)
 			time.Sleep(pingEvery)
@@ -70,7 +69,7 @@ func (s *Server) serve(ctx context.Context, conn *tls.Conn) {
 	done()
 	var silent atomic.Int32
 	go func() {
-		for silent.Add(1) <= maxSilent && sleep.For(ctx, pingEvery) {
+		for silent.Add(1) <= maxSilent && sleep.ToBeat(ctx, pingEvery) {
 		}
 		cancel()
 	}()
@@ -107,21 +106,11 @@ func (s *Server) work(ctx context.Context, l *link, f frame, spare <-chan frame)
 	}
 }
 
-// reach answers in the caller's order, since a store's place differs between processes while one is taken out of the cluster
-// file. An earlier release names no stores.
-func (s *Server) reach(asked string) []byte {
-	reaches := s.reaches()
-	if own := reaches; asked != "" {
-		reaches = nil
-		for name := range strings.SplitSeq(asked, "\n") {
-			i := slices.Index(s.stores, name)
-			reaches = append(reaches, i >= 0 && own[i])
-		}
-	}
-	flags := make([]byte, len(reaches))
-	for i, ok := range reaches {
-		if ok {
-			flags[i] = 1
+// reach answers in the caller's order, since each process has its own numbers for the stores.
+func (s *Server) reach(asked string) (flags []byte) {
+	for name := range strings.SplitSeq(asked, "\n") {
+		if flags = append(flags, 0); s.reaches(name) {
+			flags[len(flags)-1] = 1
 		}
 	}
 	return flags

@@ -150,6 +150,8 @@ func (f *file) shapeOf(goType string) string {
 		return "a list, with a dash before each item"
 	case strings.HasPrefix(goType, "map["):
 		return "lines of the form `name: value`"
+	case goType == "time.Duration":
+		return "a time with its unit, such as 30s, 5m or 24h"
 	case goType == "int":
 		return "a whole number, without quotes"
 	}

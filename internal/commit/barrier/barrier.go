@@ -53,8 +53,8 @@ type Barrier struct {
 	stores   *store.Set
 	leased   bool
 	ignores  func(xact.ID) bool
-	listings []*combine.Lane[listing]                 // by store
-	drains   []map[string]*combine.Lane[participants] // by store and decider
+	listings store.ByStore[combine.Lane[listing]]
+	drains   store.ByStore[store.ByStore[combine.Lane[participants]]] // and by decider
 }
 
 // A listing finds the participants that wrote the wanted tables, and hands them to their deciders' lanes.
@@ -78,17 +78,13 @@ func New(stores *store.Set) *Barrier { return Ignoring(stores, func(xact.ID) boo
 // Ignoring returns a Barrier that leaves some transactions to its caller.
 func Ignoring(stores *store.Set, ignores func(xact.ID) bool) *Barrier {
 	b := &Barrier{stores: stores, leased: stores.RouterID() != "", ignores: ignores}
-	for _, s := range stores.All() {
-		b.listings = append(b.listings, &combine.Lane[listing]{Width: roundsAtOnce, Run: func(l *listing) (combine.Pace, error) {
-			return b.list(s, l)
-		}})
-		drains := map[string]*combine.Lane[participants]{}
-		for _, decider := range stores.All() {
-			drains[decider.Name] = &combine.Lane[participants]{Width: roundsAtOnce, Run: func(p *participants) (combine.Pace, error) {
-				return combine.Pace{}, b.drain(s, decider, *p)
-			}}
+	b.listings.Init = func(s *store.Store, lane *combine.Lane[listing]) {
+		lane.Width, lane.Run = roundsAtOnce, func(l *listing) (combine.Pace, error) { return b.list(s, l) }
+	}
+	b.drains.Init = func(s *store.Store, drains *store.ByStore[combine.Lane[participants]]) {
+		drains.Init = func(decider *store.Store, lane *combine.Lane[participants]) {
+			lane.Width, lane.Run = roundsAtOnce, func(p *participants) (combine.Pace, error) { return combine.Pace{}, b.drain(s, decider, *p) }
 		}
-		b.drains = append(b.drains, drains)
 	}
 	return b
 }
@@ -120,13 +116,16 @@ func (b *Barrier) Start(s *store.Store, tables []string) Passage {
 		!slices.ContainsFunc(tables, func(t string) bool { return xact.Crossed(g.State, t) }) {
 		return Passage{}
 	}
-	t := Passage{store: s, grant: s.Last(), lane: b.listings[s.Index], wanted: xact.MaskOf(tables)}
+	t := Passage{store: s, grant: s.Last(), lane: b.listings.Of(s), wanted: xact.MaskOf(tables)}
 	t.round = t.lane.Join(func(l *listing) { l.wanted |= t.wanted })
 	return t
 }
 
 // Wait returns once the tables show every transaction that was visible anywhere before Start.
 func (t Passage) Wait(ctx context.Context) error { return t.wait(ctx, t.wanted) }
+
+// MetCommits follows a Wait that has succeeded, and says whether any cross-store commit was under way.
+func (t Passage) MetCommits() bool { return t.round != nil && len(t.round.Job.drains) > 0 }
 
 // WaitFor is Wait for some of the passage's tables. It does not wait for a decider that has written only others.
 func (t Passage) WaitFor(ctx context.Context, tables []string) error {
@@ -223,7 +222,7 @@ func (b *Barrier) startDrains(s *store.Store, l *listing, prepared []xact.GID) e
 			return fmt.Errorf("transaction %s is decided by a store that is not in the cluster file", found[0].ID)
 		}
 		d := drain{decider: decider}
-		d.round = b.drains[s.Index][name].Join(func(all *participants) {
+		d.round = b.drains.Of(s).Of(decider).Join(func(all *participants) {
 			if *all == nil {
 				*all = make(participants, len(found))
 			}

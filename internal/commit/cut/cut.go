@@ -54,11 +54,11 @@ type Cutter struct {
 	marker  *xact.Marker
 
 	moments chan struct{} // has room for mostMoments
+	pacer   pacer
 
 	mu     sync.Mutex
 	lanes  map[string]*combine.Lane[Moment] // by the stores read
 	queues map[string][]*reader             // likewise; a key is present while a goroutine serves it
-	rested []time.Time                      // by store: when its next cut may begin
 }
 
 // A reader is one try of one call of Do.
@@ -76,7 +76,7 @@ func New(stores *store.Set, b *barrier.Barrier) *Cutter {
 	return &Cutter{
 		stores: stores, barrier: b, marker: xact.NewMarker(stores),
 		moments: make(chan struct{}, mostMoments), lanes: map[string]*combine.Lane[Moment]{},
-		queues: map[string][]*reader{}, rested: make([]time.Time, len(stores.All())),
+		queues: map[string][]*reader{},
 	}
 }
 
@@ -136,8 +136,9 @@ func noCut(cause error) error {
 }
 
 func (c *Cutter) keyOf(tables []xact.Table) string {
-	read := make([]byte, len(c.stores.All()))
+	var read []byte
 	for _, t := range tables {
+		read = append(read, make([]byte, max(t.Store.Index+1-len(read), 0))...)
 		read[t.Store.Index] = 1
 	}
 	return string(read)
@@ -166,7 +167,7 @@ func (r *reader) hasTaken() bool {
 // serve takes cuts for as long as readers of these stores wait.
 func (c *Cutter) serve(key string) {
 	for {
-		time.Sleep(c.restLeft(key))
+		time.Sleep(c.pacer.restLeft(key, false))
 		c.mu.Lock()
 		readers := slices.DeleteFunc(c.queues[key], (*reader).hasTaken)
 		if len(readers) == 0 {
@@ -190,17 +191,6 @@ func (c *Cutter) serve(key string) {
 	}
 }
 
-func (c *Cutter) restLeft(key string) (left time.Duration) {
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	for i, until := range c.rested {
-		if key[i] != 0 {
-			left = max(left, time.Until(until))
-		}
-	}
-	return left
-}
-
 // take takes one cut, and says which readers took their snapshots within it.
 func (c *Cutter) take(readers []*reader) (inTime []bool, err error) {
 	var tables []xact.Table
@@ -215,6 +205,13 @@ func (c *Cutter) take(readers []*reader) (inTime []bool, err error) {
 		return nil, err
 	}
 
+	if err := gs.connect(planning); err != nil {
+		return nil, err
+	}
+	if c.pacer.isCold(gs) {
+		gs.warm(planning, c.barrier)
+	}
+
 	start := time.Now()
 	closed, cancel := context.WithTimeout(c.stores.Context(), limit*9/10)
 	defer cancel()
@@ -224,7 +221,7 @@ func (c *Cutter) take(readers []*reader) (inTime []bool, err error) {
 	opening, cancel := context.WithTimeout(c.stores.Context(), 2*longestLimit)
 	defer cancel()
 	err = cmp.Or(err, gs.open(opening, c.marker))
-	c.rest(gs, time.Since(start))
+	c.pacer.rest(gs, time.Since(start))
 	cutSeconds.WithLabelValues(strconv.FormatBool(err == nil)).Observe(time.Since(start).Seconds())
 	return inTime, err
 }
@@ -241,28 +238,4 @@ func awaitSnapshots(ctx context.Context, readers []*reader) (inTime []bool) {
 		inTime = append(inTime, r.hasTaken())
 	}
 	return inTime
-}
-
-func (c *Cutter) rest(gs gates, took time.Duration) {
-	now := time.Now()
-	until := now.Add(restAfter(took, now))
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	for _, g := range gs {
-		c.rested[g.store.Index] = until
-	}
-}
-
-// restAfter says how long to leave commits alone after a cut. The rest ends on a multiple of a period, a power of two
-// that is four to eight times a short cut's length, and half that for a long one, up to half a second.
-// Busy routers therefore close the gates together, and
-// not in turn. Clocks that disagree cost only that overlap.
-func restAfter(took time.Duration, now time.Time) time.Duration {
-	took = min(took, longestLimit)
-	period := time.Millisecond
-	for period < min(2*took, longestLimit) || period < min(4*took, 32*time.Millisecond) {
-		period *= 2
-	}
-	earliest := now.Add(took / 2)
-	return took/2 + period - earliest.Sub(earliest.Truncate(period))
 }

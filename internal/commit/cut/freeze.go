@@ -7,6 +7,7 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -29,7 +30,8 @@ type gate struct {
 	conn   *pgxpool.Conn
 	lost   []*store.Store // deciders of its tables whose own gates are out of reach
 
-	ungated [][][]byte // the procedures that were writing those tables when it closed
+	ungated    [][][]byte // the procedures that were writing those tables when it closed
+	metCommits bool
 }
 
 // gates are in the order of the cluster file. All cuts close them in that order, so none waits for another in a cycle.
@@ -37,12 +39,17 @@ type gates []*gate
 
 // plan marks the tables and finds the gates to close. It holds nothing, so a store that is down delays no commit.
 func (c *Cutter) plan(ctx context.Context, tables []xact.Table) (gates, error) {
-	all := make(gates, len(c.stores.All()))
-	for i, s := range c.stores.All() {
+	stores := c.stores.All()
+	all := make(gates, len(stores))
+	for i, s := range stores {
 		all[i] = &gate{store: s}
 	}
 	for _, t := range tables {
-		if g := all[t.Store.Index]; !slices.Contains(g.tables, t.Name) {
+		i := slices.Index(stores, t.Store)
+		if i < 0 {
+			return nil, xact.ErrUngated // its tables have long since moved
+		}
+		if g := all[i]; !slices.Contains(g.tables, t.Name) {
 			g.tables = append(g.tables, t.Name)
 		}
 	}
@@ -93,14 +100,35 @@ func (g *gate) mark(ctx context.Context, marker *xact.Marker) (err error) {
 	return err
 }
 
-// freeze stops the tables from changing. A gate opens by itself once it has been closed for limit.
-func (gs gates) freeze(ctx context.Context, b *barrier.Barrier, limit time.Duration, brake bool) error {
-	for _, g := range gs {
-		var err error
+// connect gives every gate a connection, or none.
+func (gs gates) connect(ctx context.Context) (err error) {
+	ctx, cancel := context.WithTimeout(ctx, longestLimit)
+	defer cancel()
+	for i, g := range gs {
 		if g.conn, err = g.grant.Pool.Acquire(ctx); err != nil {
+			for _, connected := range gs[:i] {
+				connected.conn.Release()
+			}
 			return err
 		}
 	}
+	return nil
+}
+
+// warm runs a cut's queries with the gates open, so that no commit waits for their logins and plans. The cut meets any failure again.
+func (gs gates) warm(ctx context.Context, b *barrier.Barrier) {
+	ctx, cancel := context.WithTimeout(ctx, shortestLimit)
+	defer cancel()
+	var all sync.WaitGroup
+	for _, g := range gs {
+		all.Go(func() { _ = g.conn.Conn().PgConn().Exec(ctx, xact.ListUngated(g.tables)).Close() })
+	}
+	_ = gs.passBarrier(ctx, b)
+	all.Wait()
+}
+
+// freeze stops the tables from changing. A gate opens by itself once it has been closed for limit.
+func (gs gates) freeze(ctx context.Context, b *barrier.Barrier, limit time.Duration, brake bool) error {
 	// One message, so that the server's timer runs whenever it waits for this process.
 	begin := fmt.Sprintf(`BEGIN; SET LOCAL lock_timeout = %d; SET LOCAL idle_in_transaction_session_timeout = %d; `,
 		limit.Milliseconds()/2, limit.Milliseconds())
@@ -129,16 +157,21 @@ func (gs gates) freeze(ctx context.Context, b *barrier.Barrier, limit time.Durat
 		return xact.ErrUngated // now, since some readers can take their snapshots only once
 	}
 	crashpoint.Hit("cut/closed")
-	var passages []barrier.Passage
-	for _, g := range gs {
+	return gs.passBarrier(ctx, b)
+}
+
+func (gs gates) passBarrier(ctx context.Context, b *barrier.Barrier) error {
+	passages := make([]barrier.Passage, len(gs))
+	for i, g := range gs {
 		if len(g.tables) > 0 {
-			passages = append(passages, b.Start(g.store, g.tables))
+			passages[i] = b.Start(g.store, g.tables)
 		}
 	}
-	for _, t := range passages {
+	for i, t := range passages {
 		if err := t.Wait(ctx); err != nil {
 			return err
 		}
+		gs[i].metCommits = t.MetCommits()
 	}
 	return nil
 }

@@ -30,7 +30,7 @@ var exportSQL = fmt.Sprintf(`BEGIN ISOLATION LEVEL REPEATABLE READ; SET LOCAL id
 // Moment is the snapshots of one cut. They can be imported until the last reader leaves, and for longestLimit at most.
 type Moment struct {
 	tables  []xact.Table
-	exports []export // by store
+	exports store.ByStore[export]
 	readers atomic.Int32
 	wanted  context.Context
 	end     context.CancelFunc
@@ -44,7 +44,7 @@ type export struct {
 
 // Import returns the statement that gives a transaction a store's snapshot, and the only primary on which that name is good.
 func (m *Moment) Import(at *store.Store) (string, *store.Primary) {
-	e := &m.exports[at.Index]
+	e := m.exports.Of(at)
 	return "SET TRANSACTION SNAPSHOT " + literal.Text(e.name), e.grant.Primary
 }
 
@@ -56,13 +56,15 @@ func (m *Moment) Leave() {
 }
 
 // Moment returns one after the call, at which the tables show whole transactions only. It fails as Do does.
-func (c *Cutter) Moment(ctx context.Context, tables []xact.Table) (*Moment, error) {
+// Booked is told which it will be, before its cut begins.
+func (c *Cutter) Moment(ctx context.Context, tables []xact.Table, booked func(*Moment)) (*Moment, error) {
 	round := c.laneFor(c.keyOf(tables)).Join(func(m *Moment) {
 		if m.wanted == nil {
 			m.wanted, m.end = context.WithCancel(c.stores.Context())
 			m.readers.Add(1) // for those who are yet to join
 		}
 		m.readers.Add(1)
+		booked(m)
 		for _, t := range tables {
 			if !slices.Contains(m.tables, t) {
 				m.tables = append(m.tables, t)
@@ -97,7 +99,7 @@ func (c *Cutter) laneFor(key string) *combine.Lane[Moment] {
 		c.lanes[key] = &combine.Lane[Moment]{Width: 1, Run: func(m *Moment) (combine.Pace, error) {
 			began := time.Now()
 			err := c.export(m)
-			return combine.Pace{Unhurried: time.Since(began) + c.restLeft(key)}, err
+			return combine.Pace{Unhurried: time.Since(began) + c.pacer.restLeft(key, true)}, err
 		}}
 	}
 	return c.lanes[key]
@@ -106,7 +108,6 @@ func (c *Cutter) laneFor(key string) *combine.Lane[Moment] {
 func (c *Cutter) export(m *Moment) error {
 	m.Leave()
 	c.moments <- struct{}{}
-	m.exports = make([]export, len(c.stores.All()))
 	err := c.do(m.wanted, m.tables, m.connect, m.snapshot)
 	if err != nil {
 		m.end()
@@ -155,7 +156,7 @@ func (m *Moment) each(work func(*store.Store, *export) error) error {
 	var all errgroup.Group
 	for i, t := range m.tables {
 		if slices.IndexFunc(m.tables, func(o xact.Table) bool { return o.Store == t.Store }) == i {
-			all.Go(func() error { return work(t.Store, &m.exports[t.Store.Index]) })
+			all.Go(func() error { return work(t.Store, m.exports.Of(t.Store)) })
 		}
 	}
 	return all.Wait()

@@ -30,13 +30,14 @@ SELECT report, at FROM cleave.waits WHERE router <> $1 AND at > now() - interval
 // call stands for a call of Method.
 func (d *deputy) call(ctx context.Context, router string, request []byte) ([]byte, error) {
 	d.stores.WakeAll()
-	first := slices.IndexFunc(d.stores.All(), func(s *store.Store) bool { return s.Last().Valid() })
+	stores := d.stores.All()
+	first := slices.IndexFunc(stores, func(s *store.Store) bool { return s.Last().Valid() })
 	if first < 0 {
 		return nil, errors.New("no store is up")
 	}
 	swapping, cancel := context.WithTimeout(ctx, readTimeout)
 	defer cancel()
-	rows, _ := d.stores.All()[first].Last().Pool.Query(swapping, swapSQL, router, request)
+	rows, _ := stores[first].Last().Pool.Query(swapping, swapSQL, router, request)
 	before := d.seen
 	d.seen = map[string]time.Time{}
 	var text []byte

@@ -20,7 +20,7 @@ var lookups = promauto.NewCounterVec(prometheus.CounterOpts{
 
 // Finder looks for receipts. A failover leaves many to find at once, so they share each reading of a store's log.
 type Finder struct {
-	readings []chan *reading // by store; each holds the last reading while nobody uses it
+	readings store.ByStore[chan *reading] // each holds the last reading while nobody uses it
 }
 
 // A reading has the receipts in one stretch of a primary's log.
@@ -30,13 +30,12 @@ type reading struct {
 	ids      map[uint64]uint64 // of transactions, by receipt
 }
 
-// NewFinder returns a Finder for the stores.
-func NewFinder(stores *store.Set) *Finder {
+// NewFinder returns a Finder that has read nothing.
+func NewFinder() *Finder {
 	f := &Finder{}
-	for range stores.All() {
-		last := make(chan *reading, 1)
-		last <- &reading{}
-		f.readings = append(f.readings, last)
+	f.readings.Init = func(_ *store.Store, last *chan *reading) {
+		*last = make(chan *reading, 1)
+		*last <- &reading{}
 	}
 	return f
 }
@@ -97,8 +96,8 @@ func (f *Finder) find(ctx context.Context, g *store.Grant, r Receipt) (uint64, e
 	}
 	var last *reading
 	select {
-	case last = <-f.readings[r.store.Index]:
-		defer func() { f.readings[r.store.Index] <- last }()
+	case last = <-*f.readings.Of(r.store):
+		defer func() { *f.readings.Of(r.store) <- last }()
 	case <-ctx.Done():
 		return 0, context.Cause(ctx)
 	}

@@ -30,6 +30,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
 	"cleave/internal/base/crashpoint"
+	"cleave/internal/base/stack"
 	"cleave/internal/pg/sqlstate"
 	"cleave/internal/pg/wire"
 	"cleave/internal/store"
@@ -71,20 +72,18 @@ type Participant struct {
 type Committer struct {
 	stores *store.Set
 	marker *Marker
-	token  []byte
+	token  func() string
 	origin Origin
 	serial atomic.Int64
-	doubts []*inquiries // by store
+	doubts store.ByStore[inquiries]
 }
 
 // NewCommitter returns a Committer that works until stores is closed.
-func NewCommitter(stores *store.Set, token string) *Committer {
+func NewCommitter(stores *store.Set, token func() string) *Committer {
 	c := &Committer{
-		stores: stores, marker: NewMarker(stores), token: []byte(token), origin: OriginOf(stores.RouterID()),
+		stores: stores, marker: NewMarker(stores), token: token, origin: OriginOf(stores.RouterID()),
 	}
-	for range stores.All() {
-		c.doubts = append(c.doubts, &inquiries{Width: 2})
-	}
+	c.doubts.Init = func(_ *store.Store, q *inquiries) { q.Width = 2 }
 	c.serial.Store(firstSerial + rand.Int64N(1<<61)) //nolint:gosec // serials are not secret
 	return c
 }
@@ -142,6 +141,12 @@ func (c *Committer) Mark(ctx context.Context, at *store.Store, tables []string, 
 	}
 }
 
+// HasMarked says whether Mark would have nothing to wait for.
+func (c *Committer) HasMarked(at *store.Store, tables []string, decider *store.Store) bool {
+	g := decider.Last()
+	return !g.Valid() || c.marker.Covers(at, tables, decider.Name, g.State.DecisionEpoch)
+}
+
 // MarkQueued returns once every router knows of a QueuedMark on a table.
 func (c *Committer) MarkQueued(ctx context.Context, at *store.Store, g *store.Grant, table string) error {
 	return c.marker.Ensure(ctx, at, []string{table}, QueuedMark, g.State.DecisionEpoch)
@@ -158,7 +163,7 @@ func (c *Committer) begin(ctx context.Context, participants []Participant, decid
 		}
 		g = decider.Last()
 	}
-	t := &transaction{life: c.stores.Context(), cutOff: c.stores.CutOff(), decider: decider, began: g, doubts: c.doubts[decider.Index]}
+	t := &transaction{life: c.stores.Context(), cutOff: c.stores.CutOff(), decider: decider, began: g, doubts: c.doubts.Of(decider)}
 	t.id = ID{Decider: decider.Name, DecisionEpoch: g.State.DecisionEpoch, Serial: c.serial.Add(1)}
 	if i := slices.IndexFunc(participants, func(p Participant) bool { return p.Rank != nil }); i >= 0 {
 		t.id.Serial = participants[i].Rank.Serial
@@ -341,7 +346,7 @@ func each(participants []*participant, work func(*participant) error) error {
 	errs := make([]error, len(participants))
 	var others sync.WaitGroup
 	for i := 1; i < len(participants); i++ {
-		others.Go(func() { errs[i] = work(participants[i]) })
+		others.Go(func() { stack.Grow(); errs[i] = work(participants[i]) })
 	}
 	errs[0] = work(participants[0])
 	others.Wait()
@@ -351,7 +356,7 @@ func each(participants []*participant, work func(*participant) error) error {
 // within waits for work, but no longer than limit, nor once the router is cut off. Work that is late goes on.
 func (t *transaction) within(limit time.Duration, work func() error) (done bool, err error) {
 	result := make(chan error, 1)
-	go func() { result <- work() }()
+	go func() { stack.Grow(); result <- work() }()
 	timer := time.NewTimer(limit)
 	defer timer.Stop()
 	select {

@@ -174,7 +174,7 @@ var schedules = []struct {
 	}},
 	{"only a router may decide", "42501", untouched, func(t *testing.T, x transfer) error {
 		s := x.a.Stall(x.b, x.c)
-		return s.Resume(x.a.CommitAfter(t.Context(), xact.NewCommitter(x.System, "guess").Decide(s.ID)))
+		return s.Resume(x.a.CommitAfter(t.Context(), xact.NewCommitter(x.System, func() string { return "guess" }).Decide(s.ID)))
 	}},
 	{"a table is renamed during a PREPARE", sqlstate.Retry, untouched, func(t *testing.T, x transfer) error {
 		participant := x.c.Participant()

@@ -4,6 +4,7 @@ import (
 	"context"
 	"log/slog"
 	"slices"
+	"strings"
 	"sync"
 
 	"github.com/jackc/pgx/v5"
@@ -24,6 +25,12 @@ const (
 	QueuedMark  = "=" // ids are drawn in the order of a queue for its rows, which all who lock those must ask
 )
 
+// LicenceMark begins the name of each licence, and is the relation that lists them. See package licence.
+const LicenceMark = "~"
+
+// IsLicence says whether a mark is one of a licence's.
+func IsLicence(mark string) bool { return strings.HasPrefix(mark, LicenceMark) }
+
 // NoTable is marked for a participant that has changed no table's rows, so that a barrier on the whole store waits for its
 // locks or large objects. No table has this name.
 const NoTable = "-"
@@ -40,7 +47,7 @@ func SchemaCrossed(state *store.State) bool {
 }
 
 func isDecider(mark string) bool {
-	return mark != JoinedMark && mark != WatchedMark && mark != QueuedMark
+	return mark != JoinedMark && mark != WatchedMark && mark != QueuedMark && !IsLicence(mark)
 }
 
 // Joined says whether a commit that wrote the table must take the gate.
@@ -78,7 +85,7 @@ func Queued(state *store.State, table string) bool {
 
 // Ordered says whether a commit that wrote the table must first pass a barrier.
 func Ordered(state *store.State, table string) bool {
-	return marked(state, table, func(decider string) bool { return decider != JoinedMark && decider != QueuedMark })
+	return marked(state, table, func(decider string) bool { return decider == WatchedMark || isDecider(decider) })
 }
 
 // Deciders returns the stores that may decide a prepared transaction that wrote the table, possibly with repeats.
@@ -120,7 +127,7 @@ const (
 // other routers may not have seen it yet.
 type Marker struct {
 	stores *store.Set
-	turns  []chan struct{} // by store; held while marking it
+	turns  store.ByStore[chan struct{}] // held while marking it
 
 	mu    sync.RWMutex
 	until map[markKey]int64
@@ -134,9 +141,7 @@ type markKey struct {
 // NewMarker returns a Marker that knows of no marks.
 func NewMarker(stores *store.Set) *Marker {
 	m := &Marker{stores: stores, until: map[markKey]int64{}}
-	for range stores.All() {
-		m.turns = append(m.turns, make(chan struct{}, 1))
-	}
+	m.turns.Init = func(_ *store.Store, turn *chan struct{}) { *turn = make(chan struct{}, 1) }
 	return m
 }
 
@@ -144,7 +149,7 @@ func NewMarker(stores *store.Set) *Marker {
 // the other marks, the store's own. A mark in steady use is extended in the background.
 func (m *Marker) Ensure(ctx context.Context, s *store.Store, tables []string, decider string, epoch int64) error {
 	covered, ageing := m.check(s, tables, decider, epoch)
-	turn := m.turns[s.Index]
+	turn := *m.turns.Of(s)
 	switch {
 	case !ageing:
 		return nil
@@ -204,7 +209,7 @@ func lifetime(decider string, tables ...string) int64 {
 }
 
 func (m *Marker) extend(s *store.Store, tables []string, decider string, epoch int64) {
-	defer func() { <-m.turns[s.Index] }()
+	defer func() { <-*m.turns.Of(s) }()
 	ctx, cancel := context.WithTimeout(m.stores.Context(), patience)
 	defer cancel()
 	if err := m.mark(ctx, s, tables, decider, epoch); err != nil {
@@ -212,18 +217,21 @@ func (m *Marker) extend(s *store.Store, tables []string, decider string, epoch i
 	}
 }
 
+// Mark is one attempt to make marks, and to have every router know them.
+func Mark(ctx context.Context, g *store.Grant, tables []string, decider string, until int64) error {
+	var version int64
+	err := g.Durably(ctx, func(conn *pgx.Conn) error {
+		return conn.QueryRow(ctx, `SELECT cleave.mark($1, $2, $3)`, tables, decider, until).Scan(&version)
+	})
+	if err != nil {
+		return err
+	}
+	return g.AwaitRouters(ctx, func(l store.RouterLease) bool { return l.Seen >= version })
+}
+
 func (m *Marker) mark(ctx context.Context, s *store.Store, tables []string, decider string, epoch int64) error {
 	until := epoch + lifetime(decider, tables...)
-	err := s.Retry(ctx, func(g *store.Grant) error {
-		var version int64
-		err := g.Durably(ctx, func(conn *pgx.Conn) error {
-			return conn.QueryRow(ctx, `SELECT cleave.mark($1, $2, $3)`, tables, decider, until).Scan(&version)
-		})
-		if err != nil {
-			return err
-		}
-		return g.AwaitRouters(ctx, func(l store.RouterLease) bool { return l.Seen >= version })
-	})
+	err := s.Retry(ctx, func(g *store.Grant) error { return Mark(ctx, g, tables, decider, until) })
 	if err != nil {
 		return err
 	}

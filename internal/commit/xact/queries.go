@@ -41,7 +41,7 @@ func (c *Committer) Decide(ids ...ID) wire.Query {
 	return wire.Query{
 		SQL: `SELECT cleave.decide($1, $2, $3, $4)`,
 		Params: [][]byte{
-			c.token,
+			[]byte(c.token()),
 			arrayOf(ids, func(b []byte, id ID) []byte { return strconv.AppendInt(b, id.DecisionEpoch, 10) }),
 			arrayOf(ids, func(b []byte, id ID) []byte { return strconv.AppendInt(b, id.Serial, 10) }),
 			arrayOf(ids, func(b []byte, id ID) []byte { return append(append(append(b, '"'), id.Prepared...), '"') }),

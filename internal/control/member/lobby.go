@@ -30,7 +30,7 @@ func (m *Member) waitInLobby(ctx context.Context) (*clientv3.Client, error) {
 		}
 		slog.Warn("this member's log is unreadable, and counts as lost", "error", err)
 	}
-	listener, err := tls.Listen("tcp", config.Listen(config.Bound(m.self.Peer)), m.cluster.Secret.TLS())
+	listener, err := tls.Listen("tcp", config.Listen(config.Bound(m.self.Peer)), m.cluster.TLS())
 	if err != nil {
 		return nil, err
 	}
@@ -113,7 +113,7 @@ func (m *Member) look(ctx context.Context, other config.Control) sighting {
 	if err != nil {
 		return s
 	}
-	resp, err := (&http.Transport{TLSClientConfig: m.cluster.Secret.TLS(), DisableKeepAlives: true}).RoundTrip(req)
+	resp, err := (&http.Transport{TLSClientConfig: m.cluster.TLS(), DisableKeepAlives: true}).RoundTrip(req)
 	if err != nil {
 		return s
 	}

@@ -31,6 +31,7 @@ import (
 	"google.golang.org/grpc"
 
 	"cleave/internal/base/config"
+	"cleave/internal/base/secret"
 	"cleave/internal/base/sleep"
 	"cleave/internal/control"
 )
@@ -52,6 +53,7 @@ type Member struct {
 	tls     transport.TLSInfo
 	disk    disk
 	voting  atomic.Bool
+	ring    atomic.Pointer[secret.Ring] // that etcd was started with
 
 	setbacks int  // joins, and searches for a majority, that have run out of time since the last vote
 	unused   bool // any identity that the cluster has for this member was made for it, and has never run
@@ -84,10 +86,6 @@ func (m *Member) Run(ctx context.Context, c *config.Cluster, name string) error 
 		m.others, m.clients = append(m.others, peer), append(m.clients, client)
 	}
 	m.disk = disk{filepath.Join(m.self.Dir, "etcd")}
-	var err error
-	if m.tls, err = writeTLS(c.Secret, m.self.Dir); err != nil {
-		return err
-	}
 	for ctx.Err() == nil {
 		if err := m.serveOnce(ctx); err != nil && ctx.Err() == nil {
 			return err
@@ -99,7 +97,7 @@ func (m *Member) Run(ctx context.Context, c *config.Cluster, name string) error 
 // serveOnce passes through the lobby and then serves. It returns nil when the member should go back to the lobby.
 func (m *Member) serveOnce(ctx context.Context) error {
 	live, err := m.waitInLobby(ctx)
-	if err != nil {
+	if err := errors.Join(err, m.writeTLS()); err != nil {
 		return err
 	}
 	cfg := m.etcdConfig()
@@ -210,6 +208,9 @@ func (m *Member) supervise(ctx context.Context, etcd *embed.Etcd, learner bool) 
 		}
 		m.voting.Store(!learner && etcd.Server.Leader() != 0)
 		switch idle := time.Since(worked); {
+		case m.Voting() && m.hasTurnForSecrets(ctx):
+			slog.Info("joining the control cluster afresh, with the new secrets")
+			return nil
 		case m.Voting():
 			worked, m.setbacks = time.Now(), 0
 		case idle < patience:

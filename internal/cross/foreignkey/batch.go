@@ -28,7 +28,7 @@ func (k *Keys) Tokens() []string { return k.tokens }
 
 // Share returns the query that takes the locks of new children, in their store. It returns the tokens whose locks are not free.
 func (p *Prober) Share(key *catalog.ForeignKey, children *Keys) wire.Query {
-	return wire.Text(callSQL(key, "share", 2), p.token, literal.Array(children.tokens))
+	return wire.Text(callSQL(key, "share", 2), p.token(), literal.Array(children.tokens))
 }
 
 // Missing returns the tokens that have no parent in its owner. Barrier is as in Tx. The answer lasts only if the

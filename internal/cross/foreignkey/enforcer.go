@@ -298,7 +298,7 @@ func (e *Enforcer) BeforeCommit(ctx context.Context) error {
 
 // call returns a query for one of a key's functions, which take the router's token and a list of keys.
 func (e *Enforcer) call(key *catalog.ForeignKey, function string, tokens []string, more ...string) wire.Query {
-	return wire.Text(callSQL(key, function, 2+len(more)), append([]string{e.prober.token, literal.Array(tokens)}, more...)...)
+	return wire.Text(callSQL(key, function, 2+len(more)), append([]string{e.prober.token(), literal.Array(tokens)}, more...)...)
 }
 
 func callSQL(key *catalog.ForeignKey, function string, arguments int) string {

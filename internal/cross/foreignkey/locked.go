@@ -74,7 +74,7 @@ func (e *Enforcer) AreFree(ctx context.Context, h *Held) (bool, error) {
 }
 
 func (e *Enforcer) tryQuery(h *Held) wire.Query {
-	q := wire.Text(`SELECT cleave.try_exclude($1, $2, $3)`, e.prober.token, strconv.Itoa(h.Key.StandInID), "")
+	q := wire.Text(`SELECT cleave.try_exclude($1, $2, $3)`, e.prober.token(), strconv.Itoa(h.Key.StandInID), "")
 	q.Params[2] = h.keys
 	return q
 }
@@ -93,7 +93,7 @@ func (e *Enforcer) BusyRemoved(ctx context.Context) (*Held, error) {
 	if len(e.changed) == 0 || e.functions.wrote {
 		return nil, nil
 	}
-	rows, err := e.exec(ctx, e.changed[0], Lock, wire.Text(`SELECT * FROM cleave.removed_keys($1)`, e.prober.token))
+	rows, err := e.exec(ctx, e.changed[0], Lock, wire.Text(`SELECT * FROM cleave.removed_keys($1)`, e.prober.token()))
 	if err != nil {
 		return nil, err
 	}
@@ -148,7 +148,7 @@ func (s *Skipped) Add(ctx context.Context, e *Enforcer, h *Held) error {
 			return err
 		}
 	}
-	_, err = s.conns[parent].Exec(ctx, callSQL(h.Key, "pin", 2), e.prober.token, firstColumn(busy))
+	_, err = s.conns[parent].Exec(ctx, callSQL(h.Key, "pin", 2), e.prober.token(), firstColumn(busy))
 	return err
 }
 

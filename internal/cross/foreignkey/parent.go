@@ -71,7 +71,7 @@ func (e *Enforcer) takeChanges(ctx context.Context, table *catalog.Relation) err
 	for after := "0"; ; {
 		rows, err := e.exec(ctx, table, Lock, wire.Text(
 			`SELECT seq, stand_in, relation, old_key, new_key, moving FROM cleave.take_key_changes($1, $2, $3)`,
-			e.prober.token, after, strconv.Itoa(batch)))
+			e.prober.token(), after, strconv.Itoa(batch)))
 		if err == nil {
 			err = e.addRemovals(&taken, rows)
 		}
@@ -142,7 +142,7 @@ func (e *Enforcer) act(ctx context.Context, r *removal) error {
 		return err
 	}
 	act := wire.Text(`SELECT cleave.act_on_children($1, $2, $3, $4, $5)`,
-		e.prober.token, strconv.Itoa(key.StandInID), literal.Array(r.old), literal.Array(r.new), e.functions.remover)
+		e.prober.token(), strconv.Itoa(key.StandInID), literal.Array(r.old), literal.Array(r.new), e.functions.remover)
 	if r.new == nil {
 		act.Params[3] = nil
 	}

@@ -19,9 +19,8 @@ import (
 )
 
 const (
-	maxShared    = 256              // keys that one transaction may add to a shared probe
-	probesAtOnce = 2                // for one foreign key, so that a probe need not wait a whole round trip to begin
-	peekGap      = time.Millisecond // between probes that nobody is in a hurry for; to start one costs far more than a key does
+	maxShared    = 256 // keys that one transaction may add to a shared probe
+	probesAtOnce = 2   // for one foreign key, so that a probe need not wait a whole round trip to begin
 	probeTimeout = 2 * time.Second
 )
 
@@ -59,7 +58,7 @@ type Client struct {
 // Prober looks for parents for all the transactions of a router. It uses their users' connections and never cleave's
 // own, because a query runs code of the table's owner, which can leave things behind in a session.
 type Prober struct {
-	token string
+	token func() string
 	pools *pool.Pools
 
 	mu    sync.Mutex
@@ -83,7 +82,7 @@ type sharedProbe struct {
 type round struct{ *combine.Round[sharedProbe] }
 
 // NewProber returns a Prober that calls the stand-ins' functions with the cluster's token.
-func NewProber(token string, pools *pool.Pools) *Prober {
+func NewProber(token func() string, pools *pool.Pools) *Prober {
 	return &Prober{token: token, pools: pools, lanes: map[route]*combine.Lane[sharedProbe]{}}
 }
 
@@ -127,7 +126,7 @@ func (p *Prober) lane(s *store.Store, key *catalog.ForeignKey, user string) *com
 	if p.lanes[way] == nil {
 		sql := callSQL(key, "probe", 4)
 		p.lanes[way] = &combine.Lane[sharedProbe]{Width: probesAtOnce, Run: func(shared *sharedProbe) (combine.Pace, error) {
-			return combine.Pace{Unhurried: peekGap}, p.run(shared, s, sql)
+			return combine.Pace{Unhurried: combine.CrowdGap}, p.run(shared, s, sql)
 		}}
 	}
 	return p.lanes[way]
@@ -141,7 +140,7 @@ func (p *Prober) run(shared *sharedProbe, s *store.Store, sql string) error {
 	if err != nil {
 		return err
 	}
-	rows, err := p.query(ctx, shared.client, s, wire.Text(sql, p.token, literal.Array(shared.tokens), "true", before.State.Replicated))
+	rows, err := p.query(ctx, shared.client, s, wire.Text(sql, p.token(), literal.Array(shared.tokens), "true", before.State.Replicated))
 	if err == nil {
 		rows, err = awaitYoungParents(ctx, s, before, rows)
 	}

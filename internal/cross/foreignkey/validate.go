@@ -71,7 +71,7 @@ func (e *Enforcer) eachInUse(ctx context.Context, key *catalog.ForeignKey, take 
 	if e.tx.RepeatableRead() {
 		return refusal("Run it at READ COMMITTED.", "foreign key %q between stores cannot be validated on an old snapshot", key.Name)
 	}
-	declare := wire.Text(`DECLARE cleave_keys NO SCROLL CURSOR FOR `+callSQL(key, "in_use", 1), e.prober.token)
+	declare := wire.Text(`DECLARE cleave_keys NO SCROLL CURSOR FOR `+callSQL(key, "in_use", 1), e.prober.token())
 	declare.Once = true
 	if _, err := e.exec(ctx, key.Child, Lock, declare); err != nil {
 		return err

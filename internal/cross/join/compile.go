@@ -35,6 +35,7 @@ type plan struct {
 	enough    *statement              // tells whether they were enough
 	setters   []statement             // of the settings that the final statement reads
 	final     statement
+	condition string      // see Condition
 	fallible  bool        // a fetch may have a filter that isFallible
 	steady    *steadiness // nil if no policy needs it
 
@@ -47,6 +48,12 @@ type plan struct {
 	misses    atomic.Int32      // see maxMisses
 	restless  atomic.Int32      // runs that are yet to do without a glance
 	lone      atomic.Pointer[lone]
+
+	needsQuiet       bool // several of its fetches are open
+	glancing, streak atomic.Int64
+
+	tallies       bool // see tally.go
+	failedTallies atomic.Int32
 }
 
 // compiler makes one plan.
@@ -102,15 +109,19 @@ func (c *compiler) tables() []*catalog.Relation {
 // read returns a compiler that has read the statement and narrowed its scans, and the home that the statement needs.
 func read(ctx context.Context, r *Request) (c *compiler, home int, err error) {
 	c = &compiler{Request: r, catalog: r.Cache.Catalog(), path: r.Statement.Path}
+	ask := r.AskOfView
+	if ask == nil {
+		ask = r.Stores.Exec
+	}
 	c.viewQuery = func(view *catalog.Relation) (*pg.Node, error) {
-		results, err := r.Stores.Exec(ctx, r.anyStore(), wire.Text(`SELECT cleave.view_text(cleave.relation($1, $2))`, view.Schema, view.Name))
+		results, err := ask(ctx, r.anyStore(), wire.Text(`SELECT cleave.view_text(cleave.relation($1, $2))`, view.Schema, view.Name))
 		if err != nil {
 			return nil, err
 		}
 		return parseStatement(string(results[0].Rows[0][0]))
 	}
 	c.askOfView = func(q wire.Query, otherwise bool) bool {
-		results, err := r.Stores.Exec(ctx, r.anyStore(), q)
+		results, err := ask(ctx, r.anyStore(), q)
 		if c.fail(err); err != nil {
 			return otherwise
 		}
@@ -180,6 +191,7 @@ func compile(ctx context.Context, r *Request, learnt lessons) (*plan, error) {
 		p.misses.Store(maxMisses)
 		return p, nil
 	}
+	p.tallies = c.Optimistic != nil && p.takesCompanions() && every(p.fetches, func(f *fetch) bool { return f.tally != nil })
 	return p, c.err
 }
 

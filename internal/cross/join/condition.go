@@ -20,13 +20,14 @@ var conditionSQL = "(" + madeHereSQL("xmin") + " OR " + madeHereSQL("xmax") + " 
 
 // ConditionFor returns the condition for a statement of one table, or nil if it has none or they have been of no use.
 func ConditionFor(ctx context.Context, r Request) (*Condition, error) {
-	p, err := planForOneTable(ctx, &r, "condition", (*compiler).keepSelection, func(c *compiler, s *scan, _ *plan) bool {
-		return len(s.settled) == len(conjuncts(c.tree.GetSelectStmt().WhereClause)) && s.keyCount(nil) != ""
+	p, err := planForOneTable(ctx, &r, "condition", (*compiler).keepSelection, func(c *compiler, s *scan, p *plan) bool {
+		p.condition = "(" + conditionSQL + " AND " + s.enforcedSQL() + ")"
+		return len(s.settled) == len(conjuncts(c.tree.GetSelectStmt().WhereClause)) && s.enforcedSQL() != ""
 	})
 	if p == nil {
 		return nil, err
 	}
-	return &Condition{conditionSQL, p.noteUse}, nil
+	return &Condition{p.condition, p.noteUse}, nil
 }
 
 // keepSelection replaces the statement with a query for its rows, if it takes those from one table by conditions that cannot fail.

@@ -64,6 +64,8 @@ type Request struct {
 	// Optimistic is set in place of Cut for a first try at a statement that only reads.
 	Optimistic Optimistic
 
+	// AskOfView, if set, takes the place of Stores.Exec for what any store can tell of a view, by locking all its tables.
+	AskOfView func(ctx context.Context, store int, queries ...wire.Query) ([]wire.Result, error)
 	// Mark comes before fetches whose error MayBeNeedless. With throughout, the final statement's may be IsUnsteady too.
 	Mark func(throughout bool)
 	// Careful follows such an error of a fetch, and Unsteady counts those of the final statement.

@@ -5,6 +5,7 @@ import (
 	"context"
 	"encoding/binary"
 	"errors"
+	"fmt"
 	"slices"
 	"sync/atomic"
 
@@ -36,18 +37,25 @@ import (
 // ErrNeedsCut says that a statement that was read optimistically must be run again. Its transactions are unharmed.
 var ErrNeedsCut = errors.New("the statement needs a cut")
 
+// ErrManyRows is an ErrNeedsCut that no tally would help.
+var ErrManyRows = fmt.Errorf("%w, for its many rows", ErrNeedsCut)
+
 const (
 	optimisticAttempts = 3
-	// A run that ends in a cut has cost missWeight times what one saves that holds. At a loss of maxMisses, the rest go straight to a cut.
+	// A run that ends in a cut, or a glance that must be repeated, has cost missWeight times what one saves that holds.
+	// At a loss of maxMisses, the rest go straight to a cut.
 	maxMisses  = 16
 	missWeight = 2
 	// restlessRuns is how many runs do without a glance after one that found a store too busy.
 	restlessRuns = 32
+	// A statement that only a glance can prove has so many under way at once, and one more for each that has held in a row. Otherwise a
+	// crowd that a flip has held would all try, each with a connection to every store.
+	firstGlances = 4
 )
 
 var optimisticTotal = promauto.NewCounterVec(prometheus.CounterOpts{
 	Name: "cleave_join_looks_total",
-	Help: "Tries at a statement that spans stores without a cut, by outcome: held, changed, busy, open, short or large.",
+	Help: "Tries at a statement that spans stores without a cut, by outcome: held, changed, busy, open, short, large, tallied or stirred.",
 }, []string{"outcome"})
 
 type outcome string
@@ -60,6 +68,8 @@ const (
 	short   outcome = "short" // a guessed top was
 	large   outcome = "large"
 	pending outcome = "pending"
+	tallied outcome = "tallied"
+	stirred outcome = "stirred" // for a tally
 )
 
 // Optimistic is what a statement needs to do without a cut. Its transactions are READ COMMITTED.
@@ -85,6 +95,12 @@ type Proof struct {
 }
 
 func (r *runner) readOptimistically(ctx context.Context, p *plan) error {
+	if p.needsQuiet {
+		defer p.glancing.Add(-1)
+		if p.glancing.Add(1) > firstGlances+p.streak.Load() {
+			return ErrNeedsCut
+		}
+	}
 	if !p.usesClock {
 		r.Optimistic.Loosen()
 	}
@@ -101,7 +117,11 @@ func (r *runner) readOptimistically(ctx context.Context, p *plan) error {
 		case p.count(result):
 			return r.Optimistic.Confirm(ctx)
 		}
-		if result == large || result == open && last == open {
+		if result == large {
+			p.misses.Add(missWeight)
+			return ErrManyRows
+		}
+		if result == open && last == open {
 			break
 		}
 		if last = result; result == short {
@@ -117,8 +137,12 @@ func (r *runner) readOptimistically(ctx context.Context, p *plan) error {
 // count records an outcome, and says whether the passes held.
 func (p *plan) count(result outcome) bool {
 	if optimisticTotal.WithLabelValues(string(result)).Inc(); result != held {
+		if p.streak.Store(0); p.needsQuiet && result == busy {
+			p.misses.Add(missWeight)
+		}
 		return false
 	}
+	p.streak.Add(1)
 	if n := p.misses.Load(); n > 0 && n < maxMisses {
 		p.misses.CompareAndSwap(n, n-1)
 	}

@@ -5,9 +5,11 @@ import (
 	"slices"
 	"strings"
 
+	"github.com/jackc/pgx/v5"
 	"github.com/jackc/pgx/v5/pgtype"
 	pg "github.com/pganalyze/pg_query_go/v6"
 
+	"cleave/internal/pg/literal"
 	"cleave/internal/sql/analyze"
 	"cleave/internal/sql/catalog"
 )
@@ -77,8 +79,22 @@ func (c *compiler) noteValue(target origin, condition *pg.Node) {
 
 // keyCount returns SQL for the number of values of a unique key that the scan asks for, or "" if it has no such bound.
 func (s *scan) keyCount(source arraySource) string {
-	if s.anonymous || s.table.Kind == catalog.Table && s.table.Children != nil {
+	_, count := s.boundingKey(source)
+	return count
+}
+
+// enforcedSQL is true if the store still has that key. It is "" if there is none.
+func (s *scan) enforcedSQL() string {
+	key, _ := s.boundingKey(func(slot, string) string { return "" })
+	if key == nil {
 		return ""
+	}
+	return "cleave.is_enforced(" + literal.Text(pgx.Identifier{s.table.Schema, key.Name}.Sanitize()) + ")"
+}
+
+func (s *scan) boundingKey(source arraySource) (_ *catalog.UniqueKey, count string) {
+	if s.anonymous || s.table.Kind == catalog.Table && s.table.Children != nil {
+		return nil, ""
 	}
 	for _, key := range s.table.UniqueKeys {
 		if !key.Plain || key.Deferrable {
@@ -86,17 +102,17 @@ func (s *scan) keyCount(source arraySource) string {
 		}
 		rest := slices.DeleteFunc(slices.Clone(key.Columns), func(col *catalog.Column) bool { return s.values[col] != "" })
 		if len(rest) == 0 {
-			return "1"
+			return key, "1"
 		}
 		for _, driver := range s.drivers {
 			if columns := s.keysFrom(driver, rest); columns != nil {
 				item, values := driver.arrays(columns, source)
-				return fmt.Sprintf("(SELECT count(*) FROM (SELECT DISTINCT %s FROM %s WHERE ROW(%[1]s) IS NOT NULL) k)",
+				return key, fmt.Sprintf("(SELECT count(*) FROM (SELECT DISTINCT %s FROM %s WHERE ROW(%[1]s) IS NOT NULL) k)",
 					strings.Join(values, ", "), item)
 			}
 		}
 	}
-	return ""
+	return nil, ""
 }
 
 // keysFrom returns the driver's columns that are exactly equal to these of the scan, or nil if one has none.
@@ -155,7 +171,7 @@ func (s *scan) version() string {
 }
 
 // isKeyed says whether a unique key bounds the scan.
-func (s *scan) isKeyed() bool { return s.keyCount(func(slot, string) string { return "" }) != "" }
+func (s *scan) isKeyed() bool { return s.enforcedSQL() != "" }
 
 // unseen hides a keyed scan's keys from the planner. A few of them are looked up in the same way whatever they are, and
 // seeing how few, PostgreSQL would plan the statement anew each time, which takes several times as long as running it.
@@ -181,12 +197,13 @@ func (c *compiler) writeOptimistic(f *fetch, s *scan, source arraySource, slots 
 		results = append(results, fmt.Sprintf("CASE WHEN sum(%s) <= %d THEN array_agg(c%d) FILTER (WHERE %[1]s <= %[2]d) END", size, smallFetch, i))
 	}
 	results = append(results, "coalesce(sum("+size+"), 0)::int8")
+	f.tally = c.writeTally(s, strings.Join(elements, ", "), strings.Join(results, ", "), source, slots)
 	if !s.anonymous {
 		elements, results = append(elements, s.version()), append(results, versionsSQL, snapshotSQL)
 	}
 	if keys := s.keyCount(s.unseen(source)); keys != "" {
 		f.optimistic.keyed, elements = true, append(elements, "t.xmin AS maker")
-		results = append(results, "count(*) = "+keys, "bool_and("+madeHereSQL("maker")+")", "bool_and("+madeHereSQL("maker")+" OR "+quietSQL("locker")+")")
+		results = append(results, "count(*) = "+keys+" AND "+s.enforcedSQL(), "bool_and("+madeHereSQL("maker")+")", "bool_and("+madeHereSQL("maker")+" OR "+quietSQL("locker")+")")
 	}
 	sql := "SELECT " + strings.Join(results, ", ") + s.few(strings.Join(elements, ", "), source)
 	f.query = c.statement(sql, *slots...)
@@ -225,7 +242,7 @@ func (c *compiler) suitsOptimistic(p *plan) bool {
 			open++
 		}
 	}
-	if p.enough != nil {
+	if p.needsQuiet = open > 1; p.enough != nil {
 		return p.glances && p.harmless
 	}
 	return p.glances || open <= 1

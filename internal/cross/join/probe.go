@@ -26,10 +26,10 @@ type Probe struct {
 // The statement returns one row at most, and no value in that row can make it fail.
 func ProbeFor(ctx context.Context, r Request) (*Probe, error) {
 	p, err := planForOneTable(ctx, &r, "probe", (*compiler).isPointRead, func(c *compiler, s *scan, p *plan) bool {
-		if len(s.values) != len(conjuncts(c.tree.GetSelectStmt().WhereClause)) || s.keyCount(nil) == "" {
+		if len(s.values) != len(conjuncts(c.tree.GetSelectStmt().WhereClause)) || s.enforcedSQL() == "" {
 			return false
 		}
-		p.final = c.statement("SELECT " + madeHereSQL("t.xmin") + " OR " + quietSQL("t.xmax") + s.selection(nil))
+		p.final = c.statement("SELECT (" + madeHereSQL("t.xmin") + " OR " + quietSQL("t.xmax") + ") AND " + s.enforcedSQL() + s.selection(nil))
 		return true
 	})
 	if p == nil {

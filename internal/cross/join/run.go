@@ -64,6 +64,7 @@ type fetching struct {
 	lists       bool
 	row         [][]byte
 	size        int64
+	proved      bool // by a tally
 }
 
 // run fetches the rows, and returns the final query and its store.
@@ -173,11 +174,7 @@ func (r *runner) fetchAll(ctx context.Context, p *plan) (fits bool, _ error) {
 	}
 	for step := range p.steps {
 		pipelines := map[int]*pipeline{}
-		for scan, f := range p.fetches {
-			if f != nil && f.step == step {
-				r.queueFetch(pipelineTo(pipelines, f.store), f, &r.fetched[scan])
-			}
-		}
+		r.queueStep(pipelines, p, step)
 		if err := r.send(ctx, pipelines); err != nil {
 			return false, err
 		}
@@ -189,6 +186,14 @@ func (r *runner) fetchAll(ctx context.Context, p *plan) (fits bool, _ error) {
 		}
 	}
 	return true, nil
+}
+
+func (r *runner) queueStep(pipelines map[int]*pipeline, p *plan, step int) {
+	for scan, f := range p.fetches {
+		if f != nil && f.step == step {
+			r.queueFetch(pipelineTo(pipelines, f.store), f, &r.fetched[scan])
+		}
+	}
 }
 
 // surprised returns the lesson of a fetch of this step that has given up, or nil.

@@ -107,7 +107,8 @@ type fetch struct {
 	before      []statement // the cursor is read
 	after       []statement
 	optimistic  *optimisticFetch
-	patience    int64 // see scan.patience
+	tally       *tallyFetch // nil if it can have none
+	patience    int64       // see scan.patience
 	drivers     []int
 	parents     []int // scans without whose rows it does not matter
 }

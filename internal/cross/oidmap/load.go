@@ -15,12 +15,13 @@ import (
 
 // Maps keeps a Map for each store but the first.
 type Maps struct {
-	first  *store.Store
-	latest []atomic.Pointer[loaded] // by store index
+	first   *store.Store
+	latest  store.ByStore[atomic.Pointer[loaded]]
+	loading store.ByStore[sync.Mutex]
 
 	mu           sync.Mutex
 	firstNames   map[string]object
-	firstVersion int64 // of the catalog when they were read
+	firstVersion int64 // of the schema when they were read
 }
 
 type loaded struct {
@@ -41,14 +42,12 @@ type object struct {
 // New returns maps that are loaded when they are first needed. What they need of the first store is read ahead, so that
 // work in the others goes on while that is down.
 func New(stores *store.Set) *Maps {
-	ms := &Maps{first: stores.First(), latest: make([]atomic.Pointer[loaded], len(stores.All()))}
+	ms := &Maps{first: stores.First()}
 	seeded := func(s *store.Store) bool { g := s.Last(); return g != nil && g.State.Seeded }
 	go func() {
 		for ctx := stores.Context(); stores.Tick(ctx, readAheadEvery); {
 			if (ms.first.Last().Valid() || ms.first.Resting()) && slices.ContainsFunc(stores.All()[1:], seeded) {
-				ms.mu.Lock()
-				_ = ms.readFirst(ctx) // Get reports a failure that lasts
-				ms.mu.Unlock()
+				_, _ = ms.readFirst(ctx) // Get reports a failure that lasts
 			}
 		}
 	}()
@@ -57,28 +56,30 @@ func New(stores *store.Set) *Maps {
 
 const readAheadEvery = 20 * time.Millisecond
 
-func (ms *Maps) readFirst(ctx context.Context) error {
+func (ms *Maps) readFirst(ctx context.Context) (map[string]object, error) {
+	ms.mu.Lock()
+	defer ms.mu.Unlock()
 	g := ms.first.Last()
-	if ms.firstNames != nil && ms.firstVersion == g.State.Catalog {
-		return nil
+	if ms.firstNames != nil && ms.firstVersion == g.State.Schema {
+		return ms.firstNames, nil
 	}
 	ctx, cancel := context.WithTimeout(ctx, store.HoldLimit)
 	defer cancel()
 	names, err := objects(ctx, ms.first)
 	if err == nil {
-		ms.firstNames, ms.firstVersion = names, g.State.Catalog
+		ms.firstNames, ms.firstVersion = names, g.State.Schema
 	}
-	return err
+	return names, err
 }
 
 // Get returns a store's map. Schema must grow with every schema change.
 func (ms *Maps) Get(ctx context.Context, s *store.Store, schema uint64) (*Map, error) {
-	slot := &ms.latest[s.Index]
+	slot := ms.latest.Of(s)
 	if l := slot.Load(); l.serves(schema) {
 		return l.Map, nil
 	}
-	ms.mu.Lock()
-	defer ms.mu.Unlock()
+	ms.loading.Of(s).Lock()
+	defer ms.loading.Of(s).Unlock()
 	if l := slot.Load(); l.serves(schema) {
 		return l.Map, nil
 	}
@@ -98,9 +99,6 @@ func (l *loaded) serves(schema uint64) bool {
 }
 
 func (ms *Maps) load(ctx context.Context, s *store.Store) (*loaded, error) {
-	if err := ms.readFirst(ctx); err != nil {
-		return nil, err
-	}
 	changing, err := hasPreparedDDL(ctx, s)
 	if err != nil {
 		return nil, err
@@ -109,11 +107,15 @@ func (ms *Maps) load(ctx context.Context, s *store.Store) (*loaded, error) {
 	if err != nil {
 		return nil, err
 	}
-	m, matched := match(ms.firstNames, names)
+	inFirst, err := ms.readFirst(ctx) // last, since it is being read ahead
+	if err != nil {
+		return nil, err
+	}
+	m, matched := match(inFirst, names)
 	l := &loaded{Map: m}
 	if changing { // the same names may be about to mean other objects
 		l.retry = time.Now().Add(readAheadEvery)
-	} else if matched < max(len(names), len(ms.firstNames)) {
+	} else if matched < max(len(names), len(inFirst)) {
 		l.retry = time.Now().Add(5 * time.Second)
 	}
 	return l, nil

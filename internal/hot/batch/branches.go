@@ -45,7 +45,11 @@ func (s *Service) noteClashes(c *call) {
 		}
 	}
 	for _, read := range c.Deferred.Reads {
-		c.Shuns = append(c.Shuns, read.Tables...)
+		for _, table := range read.Tables {
+			if c.Shuns = append(c.Shuns, table); !read.Counts {
+				c.Shuns = append(c.Shuns, DeletesFrom(table))
+			}
+		}
 	}
 }
 
@@ -102,6 +106,7 @@ func (r *run) finishBranches(p *place, decided bool) (wait func()) {
 			for _, earlier := range shares {
 				<-earlier.finished
 			}
+			awaitLeavers(p.guests, at)
 			r.finishIn(at, branches)
 		})
 	}

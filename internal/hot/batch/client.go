@@ -46,6 +46,7 @@ type Txn struct {
 	queue  string   // the name of the one that has last answered
 	notes  []Note   // for its next request
 	traces []Traced // likewise
+	undoes int      // likewise
 	stays  []queue.Stay
 
 	granted time.Time     // when it was first granted rows to hold
@@ -93,7 +94,7 @@ func (c *Client) Ask(ctx context.Context, t *Txn, stores []int, r *Request, know
 			}
 		}
 		if reply, err = c.ask(ctx, *t, stores, r, known); err == nil {
-			t.queue, t.notes, t.traces = reply.Queue, nil, nil
+			t.queue, t.notes, t.traces, t.undoes = reply.Queue, nil, nil, 0
 			if reply.Verdict == queue.Granted {
 				t.noteGranted(r.Want, &reply, time.Since(asked))
 			}
@@ -108,7 +109,6 @@ func (c *Client) Ask(ctx context.Context, t *Txn, stores []int, r *Request, know
 // choose does not give up on the coordinators at once, since routers that batch by themselves are in each other's way.
 // While a store has no primary, it waits to see who will find the next.
 func (c *Client) choose(ctx context.Context, stores []int) endpoint {
-	all := c.own.Stores.All()
 	for asked := time.Now(); ; {
 		if peer := c.coordinators.Choose(stores...); peer != nil {
 			if c.unreached.Load() != nil {
@@ -116,7 +116,7 @@ func (c *Client) choose(ctx context.Context, stores []int) endpoint {
 			}
 			return peer
 		}
-		if slices.ContainsFunc(stores, func(i int) bool { return !all[i].Want().Valid() }) {
+		if slices.ContainsFunc(stores, func(i int) bool { return !c.own.Stores.At(i).Want().Valid() }) {
 			c.unreached.Store(nil)
 		}
 		c.unreached.CompareAndSwap(nil, new(time.Now()))
@@ -137,7 +137,7 @@ func (c *Client) ask(ctx context.Context, t Txn, stores []int, r *Request, known
 		}
 	})()
 	defer time.AfterFunc(reachEvery*5, func() { c.watchReach(calling, t.at, stores, stop) }).Stop()
-	for r.Txn, r.Notes, r.Traces, r.Bodies = t.id, t.notes, t.traces, nil; ; {
+	for r.Txn, r.Notes, r.Traces, r.Undoes, r.Bodies = t.id, t.notes, t.traces, t.undoes, nil; ; {
 		text, err := t.at.Call(calling, method, encode(r))
 		if reply = (Reply{}); err == nil {
 			err = decoding.Unmarshal(text, &reply)
@@ -157,9 +157,8 @@ func (c *Client) ask(ctx context.Context, t Txn, stores []int, r *Request, known
 
 // watchReach gives up on a coordinator that has lost a store which this router has not.
 func (c *Client) watchReach(ctx context.Context, at endpoint, stores []int, stop context.CancelCauseFunc) {
-	all := c.own.Stores.All()
 	for fine := time.Now(); sleep.For(ctx, cutOffAfter/4); {
-		if !slices.ContainsFunc(stores, func(i int) bool { return !at.Reaches(i) && all[i].Last().Valid() }) {
+		if !slices.ContainsFunc(stores, func(i int) bool { return !at.Reaches(i) && c.own.Stores.At(i).Last().Valid() }) {
 			fine = time.Now()
 		} else if time.Since(fine) > cutOffAfter {
 			stop(errCutOff)
@@ -174,12 +173,35 @@ func (t *Txn) Drawn(turn int, last bool) {
 	}
 }
 
+// Undoer returns a function that gives back what a try has been granted. Any goroutine may call that.
+func (t *Txn) Undoer(try int) func() {
+	at, id := t.at, t.id
+	return func() {
+		if at != nil {
+			at.Tell(method, encode(&Request{Txn: id, Undoes: try}))
+		}
+	}
+}
+
+// Undo does so, and again with the next request, which could overtake that.
+func (t *Txn) Undo(try int) {
+	t.undoes = try
+	t.Undoer(try)()
+}
+
 // End gives up all that the transaction has in the queue. It does not wait.
 func (t *Txn) End() { t.end(Request{}) }
 
+// EndButForClaims returns what gives those up.
+func (t *Txn) EndButForClaims() func() {
+	rest := Txn{id: t.id, at: t.at}
+	t.end(Request{Claiming: true})
+	return rest.End
+}
+
 func (t *Txn) end(r Request) {
 	if r.Txn, r.End = t.id, true; t.at != nil {
-		t.at.Tell(method, encode(&r))
+		t.at.Tell(method, encode(new(r)))
 	}
 	*t = Txn{had: t.Held()}
 }

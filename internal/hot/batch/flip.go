@@ -5,7 +5,9 @@ import (
 	"time"
 
 	"cleave/internal/commit/xact"
+	"cleave/internal/hot/queue"
 	"cleave/internal/hot/shape"
+	"cleave/internal/pg/wire"
 	"cleave/internal/store"
 )
 
@@ -14,11 +16,12 @@ const rewarmEvery = 3 // rounds
 // readyForFlips gets what a member's batch would need if one of its groups were flipped: connections whose backends know
 // its tables, and marks that every router knows. It does not wait.
 func (s *Service) readyForFlips(c *call) {
-	if time.Since(s.warmed) < warmEvery {
+	picture := s.Picture()
+	imminent := picture.Next != "" && picture.Next != s.foreseen
+	if time.Since(s.warmed) < warmEvery && !imminent {
 		return
 	}
-	s.warmed, s.rounds = time.Now(), s.rounds+1
-	picture := s.Picture()
+	s.warmed, s.rounds, s.foreseen = time.Now(), s.rounds+1, picture.Next
 	tables, followers := map[*store.Store][]string{}, map[*store.Store][]string{}
 	inUse := map[*store.Store]bool{}
 	var deciders []*store.Store
@@ -41,19 +44,33 @@ func (s *Service) readyForFlips(c *call) {
 	}
 	go s.watchAhead(c, picture)
 	for at, names := range followers {
-		if s.rounds%rewarmEvery == 0 && !inUse[at] { // or it would take the connections from under the batches
-			go s.warm(at, c.origin, sorted(names))
+		if (imminent || s.rounds%rewarmEvery == 0) && !inUse[at] { // or it would take the connections from under the batches
+			go s.warm(at, c.origin, sorted(names), s.serialStep(c, picture, at)...)
 		}
 	}
-	go func() {
-		for at, names := range tables {
-			for _, decider := range deciders {
-				if at != decider {
-					s.Committer.Mark(s.Stores.Context(), at, append(sorted(names), xact.Unchecked), decider)
-				}
+	go s.markAhead(tables, deciders)
+}
+
+func (s *Service) markAhead(tables map[*store.Store][]string, deciders []*store.Store) {
+	for at, names := range tables {
+		for _, decider := range deciders {
+			if at != decider {
+				s.Committer.Mark(s.Stores.Context(), at, append(sorted(names), xact.Unchecked), decider)
 			}
 		}
-	}()
+	}
+}
+
+// serialStep returns the queries that would lock and update a member's rows in a follower, if a flip is imminent.
+func (s *Service) serialStep(c *call, picture Picture, follower *store.Store) (queries []wire.Query) {
+	for ref, spec := range c.specs {
+		if picture.Next != "" && spec.Update != nil && spec.Firing() == nil && picture.Follower(spec.Group) == follower.Name {
+			lock, _ := s.watchOf(shape.RowName(follower.Name, spec.Table, nil)).lockQuery(spec, nil, queue.Turn{}, 0)
+			update, _ := (&fold{refs: []Ref{ref}, specs: []*shape.Spec{spec}}).query()
+			queries = append(queries, lock, update)
+		}
+	}
+	return queries
 }
 
 // watchAhead sets the watches that a member's hot tables would need in their followers.
@@ -83,4 +100,18 @@ func (w *watch) fed() (relations []string, inUse bool) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	return slices.Concat(w.wanted, w.elsewhere), time.Since(w.began) < watchLife
+}
+
+// forgetDeparted tells the queue of the tables that have left their stores, once for each flip.
+func (s *Service) forgetDeparted(picture Picture) {
+	for name, sc := range s.tables {
+		m := sc.means.Load()
+		if m == nil {
+			continue
+		}
+		if at, _ := picture.Owner(m.spec.Group); at != nil && at.Name != m.spec.Store && sc.departed != picture.Epochs {
+			sc.departed = picture.Epochs
+			s.queue.Departed(name)
+		}
+	}
 }

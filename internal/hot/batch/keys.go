@@ -96,7 +96,7 @@ func (k *keyCheck) secure(sh *share) {
 		k.Parent, strings.Join(equal, " AND "), strings.Join(arrays, ", "), strings.Join(names, ", "))
 	if k.borrows {
 		q.SQL = `SELECT * FROM cleave.lock_parents($2, $3::text, $4, $5::text, $1)`
-		q.Params = append(q.Params, []byte(sh.Token), []byte(k.Parent), []byte(k.ParentColumns[0]), []byte(k.Types[0]))
+		q.Params = append(q.Params, []byte(sh.Token()), []byte(k.Parent), []byte(k.ParentColumns[0]), []byte(k.Types[0]))
 	}
 	sh.add(q, func(r wire.Result) {
 		for _, fields := range r.Rows {

@@ -73,7 +73,7 @@ func (w *watch) lockQuery(spec *shape.Spec, rows []string, turn queue.Turn, hori
 	if w.isDue() {
 		due[0] = 1
 	}
-	q.Params = append(q.Params, []byte(w.Token), due, binary.BigEndian.AppendUint32(nil, horizon), []byte(spec.Table))
+	q.Params = append(q.Params, []byte(w.Token()), due, binary.BigEndian.AppendUint32(nil, horizon), []byte(spec.Table))
 	return q, func(result wire.Result) map[string]sighting { return w.readSightings(rows, result, before, mask) }
 }
 
@@ -86,6 +86,9 @@ type sighting struct {
 
 func (c *census) readSightings(rows []string, result wire.Result, outsiders, mask int64) map[string]sighting {
 	found := make(map[string]sighting, len(rows))
+	if len(result.Rows) > len(rows) { // their key has been dropped, so the table's digest fails the batch
+		return found
+	}
 	for i, fields := range result.Rows {
 		if fields[4] != nil {
 			outsiders = int64(binary.BigEndian.Uint64(fields[4]))
@@ -112,7 +115,7 @@ func readXID(field []byte) uint32 {
 func awaitQuery(spec *shape.Spec, rows ...string) wire.Query {
 	from, where := byKey(spec.Update.Key, "r")
 	return arrayQuery(fmt.Sprintf(`SELECT l.xmin, CASE WHEN l.inserts OPERATOR(pg_catalog.<>) cleave.last_insert() THEN '1' ELSE l.xmax END
-		FROM %s LEFT JOIN LATERAL (SELECT cleave.last_insert() AS inserts, xmin, `+lastLocker+` FROM %s t WHERE %s FOR NO KEY UPDATE) l ON true`,
+		FROM %s LEFT JOIN LATERAL (SELECT cleave.last_insert() AS inserts, xmin, `+lastLocker+` FROM %s t WHERE %s LIMIT 1 FOR NO KEY UPDATE) l ON true`,
 		from, spec.Table, where), keyArrays(spec.Update.Key, rows))
 }
 

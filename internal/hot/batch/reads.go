@@ -27,8 +27,12 @@ type Read struct {
 	Settings map[string]string // of its session
 	Query    wire.Query
 	Ordered  bool // it has ORDER BY
+	Counts   bool // it counts rows that its transaction has locked, and so minds no other's delete
 	Answer   Digest
 }
+
+// DeletesFrom stands for a table among those that a commit writes, if it only deletes from that.
+func DeletesFrom(table string) string { return "\x01" + table }
 
 // Digest stands for the rows of an answer.
 type Digest [sha256.Size]byte

@@ -19,6 +19,7 @@ import (
 
 	"cleave/internal/base/crashpoint"
 	"cleave/internal/commit/xact"
+	"cleave/internal/hot/licence"
 	"cleave/internal/hot/queue"
 	"cleave/internal/hot/shape"
 	"cleave/internal/pg/sqlstate"
@@ -61,16 +62,23 @@ type run struct {
 	shares  []*share
 	ids     func() error // waits for the hidden ids, and puts them in
 
-	turns     chan queue.Turn
-	awaitTurn func() error
-	ended     chan struct{} // closed once it can lock no more rows
-	turn      queue.Turn
-	known     map[Noted]int64 // the notes that the queue had heeded when it began
-	reported  bool
-	cause     error // why it was not decided
-	last      time.Time
-	turned    time.Time // when it got its turn
-	stages    map[string]time.Duration
+	turns       chan queue.Turn
+	awaitTurn   func() error
+	ended       chan struct{} // closed once it can lock no more rows
+	turn        queue.Turn
+	licence     *grant          // that its turn requires
+	known       map[Noted]int64 // the notes that the queue had heeded when it began
+	guestsAhead []leaver        // when it got its turn
+	parted      bool            // a stride has failed
+	reported    bool
+	cause       error // why it was not decided
+	last        time.Time
+	turned      time.Time // when it got its turn
+	stages      map[string]time.Duration
+
+	firesUnder map[string]bool // the rows in whose order its triggers draw before its turn
+	ahead      []*run          // see firingAhead
+	fired      sync.Map        // see firedIn
 
 	mu      sync.Mutex // guards the members' fates and the outcome
 	outcome queue.Outcome
@@ -87,7 +95,8 @@ func (s *Service) newRun(b *queue.Batch) *run {
 	}
 	r.members, r.origin, r.awaitTurn = r.all, s.calls[b.Leader].origin, sync.OnceValue(r.askForTurn)
 	r.stages["queue"] = r.last.Sub(s.calls[b.Leader].arrived)
-	if !b.Careful {
+	r.firesUnder = map[string]bool{}
+	if r.ahead = r.firingAhead(); !b.Careful {
 		r.ids = r.drawHidden()
 	}
 	return r
@@ -117,7 +126,7 @@ func (r *run) drawHidden() func() error {
 		}
 	}
 	each(func(_ *Insert, _ Hidden, draw int) { draws[draw].Count++ })
-	wait := r.draw(draws)
+	wait := r.draw(draws, false, false)
 	return func() error {
 		drawn, err := wait()
 		if err != nil {
@@ -142,6 +151,7 @@ func (r *run) drawHidden() func() error {
 func (r *run) commit() {
 	err := r.attempt()
 	close(r.ended)
+	r.ahead = nil
 	for _, sh := range r.shares {
 		sh.release()
 	}
@@ -180,6 +190,9 @@ func (r *run) attempt() error {
 		sh.conn, err = r.connect(sh.at, r.origin, pool.Batch)
 		return err
 	}); err != nil {
+		return err
+	}
+	if err := r.revokeOthers(licence.Witness(r.Stores)); err != nil {
 		return err
 	}
 	var barriers []func(context.Context) error
@@ -240,9 +253,12 @@ func (r *run) plan() error {
 	for _, m := range r.members {
 		for _, spec := range m.specs {
 			sh, _ := r.shareOf(spec.Store) // checkPlace has found it
+			if !slices.Contains(sh.targets, spec.Target) {
+				sh.targets = append(sh.targets, spec.Target)
+			}
 			for _, t := range spec.Targets() {
-				if !slices.Contains(sh.targets, t) {
-					sh.targets, sh.wrote = append(sh.targets, t), append(sh.wrote, t.Table)
+				if !slices.Contains(sh.wrote, t.Table) {
+					sh.wrote = append(sh.wrote, t.Table)
 				}
 			}
 		}
@@ -353,8 +369,9 @@ func (r *run) prepareAndDecide(barriers []func(context.Context) error) error {
 	var checks errgroup.Group
 	defer func() { cancel(); _ = checks.Wait() }()
 	checks.Go(func() error {
-		if r.decider.copyRows(); len(r.decider.calls) == 0 {
-			return nil
+		r.decider.copyRows()
+		if err := r.decider.fireEarly(); err != nil || len(r.decider.calls) == 0 {
+			return err
 		}
 		_, err := r.decider.send()
 		return err
@@ -367,6 +384,9 @@ func (r *run) prepareAndDecide(barriers []func(context.Context) error) error {
 	defer r.order.leave(place)
 	checks.Go(func() error { return r.order.await(ctx, r.decider.at) })
 	for _, sh := range r.shares {
+		if sh.replans {
+			checks.Go(func() error { return sh.checkDigestsAside(ctx) })
+		}
 		for _, k := range sh.keys {
 			if k.key != nil && len(k.sought.Tokens()) > 0 {
 				checks.Go(func() error { return k.look(ctx, r) })
@@ -383,6 +403,8 @@ func (r *run) prepareAndDecide(barriers []func(context.Context) error) error {
 			r.cause = r.awaitTurn()
 		}
 		if r.cause == nil {
+			place.guests = r.guestsAhead
+			awaitLeavers(place.guests, r.decider.at)
 			r.cause = r.confirmReads()
 		}
 		if r.cause != nil {
@@ -411,6 +433,7 @@ func (r *run) decide(id xact.ID, place *place) error {
 	}
 	ids = append(ids, id) // in the order in which their participants are to show
 	r.decider.updateRows()
+	r.requireLicence()
 	results, err := r.decider.send(wire.Query{SQL: "SET LOCAL lock_timeout = 2000"}, r.Committer.Decide(ids...), wire.Query{SQL: "COMMIT"}) // it may wait for a cut
 	if err = xact.CheckCommit(results, 2, err); err == nil {
 		crashpoint.Hit("hot/decided")
@@ -437,6 +460,8 @@ func (r *run) report(err error) {
 	r.reported = true
 	if r.outcome.Decided = err == nil || sqlstate.Of(err) == sqlstate.OutcomeUnknown; !r.outcome.Decided {
 		r.diagnose(err)
+	} else if err != nil {
+		r.loseLicence()
 	}
 	for _, m := range r.all {
 		switch o := &r.outcome; m.fate {
@@ -477,7 +502,7 @@ func (r *run) diagnose(err error) {
 	r.outcome.Doubt = false
 	blamed := slices.ContainsFunc(r.members, func(m *member) bool { return m.fate >= delayed })
 	switch e, _ := errors.AsType[*pgconn.PgError](err); {
-	case code == errSpoilt.Code || blamed:
+	case code == errSpoilt.Code || blamed || r.parted:
 	case isWait(code):
 		r.outcome.Locked = true
 	case code == "" || isPassing(code) || code == sqlstate.Retry && e.Routine == "":

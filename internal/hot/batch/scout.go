@@ -1,12 +1,17 @@
 package batch
 
 import (
+	"cmp"
 	"context"
 	"encoding/binary"
 	"maps"
 	"slices"
+	"sync"
 	"sync/atomic"
 	"time"
+
+	lru "github.com/hashicorp/golang-lru/v2"
+	"golang.org/x/sync/errgroup"
 
 	"cleave/internal/base/combine"
 	"cleave/internal/hot/queue"
@@ -20,6 +25,7 @@ import (
 type scout struct {
 	*Service
 	means  atomic.Pointer[means]
+	seers  *lru.Cache[string, *origin] // by row, where policies could hide it from the others
 	rounds combine.Queue[map[string]queue.Trace]
 	oldest atomic.Uint32 // horizon
 
@@ -27,6 +33,7 @@ type scout struct {
 	horizons   []horizon // oldest first
 	outsiders  int64     // as in the last trace
 	quietSince time.Time // when that number first showed
+	departed   string    // the epochs at which its table was last found elsewhere
 }
 
 // horizon is a time by which all transactions before xmin had ended.
@@ -39,6 +46,7 @@ type horizon struct {
 const (
 	horizonEvery = 50 * time.Millisecond
 	maxHorizons  = 64
+	horizonLife  = 500 * time.Millisecond // well within the time for which the queue remembers a row
 )
 
 func (sc *scout) noteHorizon(h horizon) {
@@ -66,6 +74,29 @@ func (sc *scout) ended(t queue.Trace, now time.Time) time.Time {
 	return slices.MinFunc([]time.Time{sc.quietSince, sc.settled(t.Last, now)}, time.Time.Compare)
 }
 
+// lookAhead says whether a ticket's first ids must wait for horizons of the tables that it is likely to update further rows of.
+// It then asks again. Otherwise such a row could seem to have changed since those ids were drawn, and it would have to draw twice.
+func (s *Service) lookAhead(now time.Time, c *call) bool {
+	if c.Want != queue.Ticket || !c.More || c.Ticketed || c.lookedAhead {
+		return false
+	}
+	var looks sync.WaitGroup
+	for _, f := range c.Into {
+		sc := s.tables[shape.RowName(f.Store, f.Relation, nil)]
+		if sc != nil && (sc.horizons == nil || now.Sub(sc.horizons[len(sc.horizons)-1].at) > horizonLife) {
+			c.lookedAhead = true
+			looks.Go(func() { sc.look(nil, false) })
+		}
+	}
+	if c.lookedAhead {
+		go func() {
+			looks.Wait()
+			s.post(func(now time.Time) { s.ask(now, c) })
+		}()
+	}
+	return c.lookedAhead
+}
+
 // means is how the table's last update was rehearsed.
 type means struct {
 	spec   *shape.Spec
@@ -74,26 +105,30 @@ type means struct {
 
 func (s *Service) scoutFor(table string) *scout {
 	if s.tables[table] == nil {
-		s.tables[table] = &scout{Service: s, rounds: combine.Queue[map[string]queue.Trace]{Width: 2}}
+		seers, _ := lru.New[string, *origin](maxKnown)
+		s.tables[table] = &scout{Service: s, seers: seers, rounds: combine.Queue[map[string]queue.Trace]{Width: 2}}
 	}
 	return s.tables[table]
 }
 
-func (sc *scout) learn(spec *shape.Spec, o *origin) {
+func (sc *scout) learn(spec *shape.Spec, o *origin, rows ...string) {
+	for i := 0; spec.Policed() && i < len(rows); i++ {
+		sc.seers.Add(rows[i], o)
+	}
 	if m := sc.means.Load(); m == nil || *m != (means{spec, o}) {
 		sc.means.Store(&means{spec, o})
 	}
 }
 
 // look takes rows with their last traces.
-func (sc *scout) look(some map[string]queue.Trace) {
-	sc.rounds.Do(some, func(all []map[string]queue.Trace) {
+func (sc *scout) look(some map[string]queue.Trace, patient bool) {
+	sc.rounds.DoPaced(some, combine.GapIf(patient), func(all []map[string]queue.Trace) {
 		traces := map[string]queue.Trace{}
 		for _, more := range all {
 			maps.Copy(traces, more)
 		}
 		rows := slices.Collect(maps.Keys(traces))
-		found, xmin, err := sc.query(rows, traces)
+		found, xmin, err := sc.queryAll(rows, traces)
 		passing := err != nil && sc.mayPass(err)
 		sc.post(func(now time.Time) {
 			if xmin != 0 {
@@ -118,7 +153,34 @@ func (sc *scout) mayPass(err error) bool {
 	return (code == "" || isWait(code) || isPassing(code)) && (at == nil || at.Name == spec.Store)
 }
 
-func (sc *scout) query(rows []string, traces map[string]queue.Trace) (found map[string]sighting, xmin uint32, err error) {
+// queryAll looks at each row under an origin that can see it.
+func (sc *scout) queryAll(rows []string, traces map[string]queue.Trace) (found map[string]sighting, xmin uint32, err error) {
+	if m := sc.means.Load(); m == nil || !m.spec.Policed() || rows == nil {
+		return sc.query(nil, rows, traces)
+	}
+	bySeer := map[*origin][]string{}
+	for _, row := range rows {
+		o, _ := sc.seers.Peek(row)
+		bySeer[o] = append(bySeer[o], row)
+	}
+	var mu sync.Mutex
+	var all errgroup.Group
+	found = map[string]sighting{}
+	for o, rows := range bySeer {
+		all.Go(func() error {
+			more, horizon, err := sc.query(o, rows, traces)
+			mu.Lock()
+			defer mu.Unlock()
+			maps.Copy(found, more)
+			xmin = horizon
+			return err
+		})
+	}
+	err = all.Wait()
+	return found, xmin, err
+}
+
+func (sc *scout) query(seer *origin, rows []string, traces map[string]queue.Trace) (found map[string]sighting, xmin uint32, err error) {
 	m := sc.means.Load()
 	if m == nil {
 		return nil, 0, nil
@@ -127,7 +189,7 @@ func (sc *scout) query(rows []string, traces map[string]queue.Trace) (found map[
 	if err != nil {
 		return nil, 0, err
 	}
-	conn, err := sc.connect(at, m.origin, pool.Aside)
+	conn, err := sc.connect(at, cmp.Or(seer, m.origin), pool.Aside)
 	if err != nil {
 		return nil, 0, err
 	}

@@ -22,6 +22,7 @@ import (
 	"cleave/internal/commit/barrier"
 	"cleave/internal/commit/xact"
 	"cleave/internal/cross/foreignkey"
+	"cleave/internal/hot/licence"
 	"cleave/internal/hot/queue"
 	"cleave/internal/hot/shape"
 	"cleave/internal/pg/auth"
@@ -40,6 +41,8 @@ const (
 type Picture struct {
 	Catalog  *catalog.Catalog
 	Epochs   string
+	Next     string // the placement after the flips that are imminent; empty if none is
+	Seeded   []*store.Store
 	Owner    func(group int) (at *store.Store, open bool)
 	Follower func(group int) string // the other store of a group that is moving
 }
@@ -50,8 +53,11 @@ type Cluster struct {
 	Picture   func() Picture
 	Committer *xact.Committer
 	Barrier   *barrier.Barrier
+	Licences  *licence.Waiter
 	Pools     *pool.Pools // that lend to nobody else
-	Token     string
+	Token     func() string
+	// KeepCeilings says whether it could make what a run of a store's server has drawn up to these survive a failover.
+	KeepCeilings func(at *store.Store, run int64, bySequence map[string]string) bool
 	// Using is told of each use of a store, and must not wait.
 	Using func(*store.Store, auth.Login)
 	// Reread runs clients' queries as their sessions have.
@@ -67,20 +73,26 @@ type Service struct {
 	recalls recallLog
 	others  *barrier.Barrier // for all but its own batches
 	prober  *foreignkey.Prober
-	drawers []*drawer // by store
-	watches sync.Map  // by store and table
+	drawers store.ByStore[drawer]
+	timers  sync.Map // by shape.Target
+	watches sync.Map // by store and table
 	specs   *lru.Cache[Ref, *shape.Spec]
 	origins *lru.Cache[Ref, *origin]
 	events  chan func(now time.Time)
 
-	queue   *queue.Queue
-	calls   map[queue.ID]*call
-	callers map[context.Context]map[queue.ID]bool // each connection's transactions
-	tables  map[string]*scout                     // by store and table
-	runs    map[*queue.Batch]*run
-	heeded  map[Noted]int64
-	warmed  time.Time // by readyForFlips
-	rounds  int       // of that
+	ownLicences sync.Map // its keys are their names
+	lending
+
+	queue    *queue.Queue
+	calls    map[queue.ID]*call
+	callers  map[context.Context]map[queue.ID]bool // each connection's transactions
+	tables   map[string]*scout                     // by store and table
+	runs     map[*queue.Batch]*run
+	leavers  map[queue.ID]leaver
+	heeded   map[Noted]int64
+	warmed   time.Time // by readyForFlips
+	rounds   int       // of that
+	foreseen string    // the Picture's Next, then
 
 	// An End can overtake the request that it follows, which would then be granted to nobody, for good.
 	abandoned *lru.Cache[queue.ID, struct{}]
@@ -105,6 +117,12 @@ type call struct {
 	done    chan struct{}
 	reply   Reply
 	err     error
+
+	apart       bool // its steps share no stride
+	lookedAhead bool
+	wanted      bool // a borrower has waited for its rows
+	coveredBy   *grant
+	queuedSince time.Time // of a borrower's tables
 }
 
 // NewService returns a Service that works until the stores are closed.
@@ -112,30 +130,31 @@ func NewService(c Cluster) *Service {
 	s := &Service{
 		Cluster: c, prober: foreignkey.NewProber(c.Token, c.Pools), events: make(chan func(time.Time), 4096), queue: queue.New(),
 		calls: map[queue.ID]*call{}, callers: map[context.Context]map[queue.ID]bool{}, tables: map[string]*scout{},
-		runs: map[*queue.Batch]*run{}, heeded: map[Noted]int64{}, name: rand.Text()[:12], ranks: xact.NewRanks(),
+		runs: map[*queue.Batch]*run{}, heeded: map[Noted]int64{}, leavers: map[queue.ID]leaver{}, name: rand.Text()[:12], ranks: xact.NewRanks(),
 	}
 	s.others = barrier.Ignoring(c.Stores, s.order.has)
 	s.specs, _ = lru.New[Ref, *shape.Spec](maxKnown)
 	s.abandoned, _ = lru.New[queue.ID, struct{}](maxKnown)
 	s.origins, _ = lru.New[Ref, *origin](maxKnown)
-	for _, at := range c.Stores.All() {
-		s.drawers = append(s.drawers, &drawer{at: at})
-	}
+	s.drawers.Init = s.initDrawer
 	s.queue.Fits = func(leader, other queue.ID) bool {
 		o, c := s.calls[leader].origin, s.calls[other]
 		if !slices.Equal(s.calls[leader].fired, c.fired) {
 			return false
 		}
-		return o == c.origin || c.fired == nil && !slices.ContainsFunc(c.rights, func(r right) bool { return !o.rights[r] })
+		return o == c.origin || !c.acts() && !slices.ContainsFunc(c.rights, func(r right) bool { return !o.rights[r] })
 	}
-	s.queue.TableOf = shape.TableOfRow
+	s.queue.TableOf, s.queue.Licensed = shape.TableOfRow, s.licensed
+	s.licences, s.lanes = map[licence.Name]*grant{}, map[string]*demand{}
 	go s.loop()
 	return s
 }
 
 // Serve takes the routers' requests.
 func (s *Service) Serve(server *rpc.Server) {
+	s.post(func(time.Time) { s.serves = true })
 	server.Handle(method, s.handle)
+	server.Handle(licence.Method, s.awaitShown)
 	server.Handle(recallMethod, s.recalls.handle)
 	server.Handle(expectMethod, s.expect)
 }
@@ -178,12 +197,24 @@ func (s *Service) handle(ctx context.Context, request []byte) ([]byte, error) {
 	case c.Drew != nil:
 		s.post(func(time.Time) { s.queue.Drawn(c.Txn, c.Drew.Turn, c.Drew.Last) })
 		return nil, nil
+	case c.Undoes != 0 && c.Want == 0:
+		s.post(func(time.Time) { s.queue.Undo(c.Txn, c.Undoes) })
+		return nil, nil
 	case c.Locked != nil:
 		s.post(func(now time.Time) { s.takeReport(now, c) })
 	case !s.resolve(c):
 		return encode(&Reply{Unknown: true}), nil
 	default:
+		if c.Borrows {
+			_ = s.revokeOthers(licence.Witness(s.Stores)) // its batch does so too
+		}
 		s.awaitWatches(c)
+		if c.Borrows {
+			var all bool
+			if c.queuedSince, all = s.queuedSince(c); !all {
+				return encode(&Reply{Queue: s.name, Verdict: queue.Denied}), nil
+			}
+		}
 		s.post(func(now time.Time) { s.ask(now, c) })
 	}
 	select {
@@ -278,6 +309,9 @@ func (s *Service) ask(now time.Time, c *call) {
 		close(c.done)
 		return
 	}
+	if s.lookAhead(now, c) {
+		return
+	}
 	if s.callers[c.caller] == nil {
 		s.callers[c.caller] = map[queue.ID]bool{}
 		context.AfterFunc(c.caller, func() { s.post(func(now time.Time) { s.hangUp(c.caller, now) }) })
@@ -288,7 +322,7 @@ func (s *Service) ask(now time.Time, c *call) {
 	}
 	for _, spec := range c.specs {
 		if spec.Update != nil {
-			s.scoutFor(spec.Name()).learn(spec, c.origin)
+			s.scoutFor(spec.Name()).learn(spec, c.origin, c.Rows...)
 		}
 	}
 	for _, n := range c.Notes {
@@ -298,14 +332,21 @@ func (s *Service) ask(now time.Time, c *call) {
 		t.Trace.Outsiders ^= s.watchOf(shape.TableOfRow(t.Row)).mask()
 		s.queue.Traced(now, t.Row, t.Trace)
 	}
+	s.queue.Undo(c.Txn, c.Undoes)
 	s.queue.Ask(now, c.Txn, c.Request.Request)
 }
 
 func (s *Service) end(now time.Time, c *call) {
+	if c.Claiming {
+		s.queue.EndButForClaims(now, c.Txn)
+		return
+	}
 	if c.Abandons {
 		s.abandoned.Add(c.Txn, struct{}{})
 	}
-	delete(s.callers[c.caller], c.Txn)
+	if !s.noteLeaver(c.caller, c.Txn, c.DecidedAt) {
+		delete(s.callers[c.caller], c.Txn)
+	}
 	s.takeStays(now, c)
 	s.queue.End(now, c.Txn)
 }
@@ -313,6 +354,7 @@ func (s *Service) end(now time.Time, c *call) {
 // hangUp ends the transactions of a router that has gone. It has most likely aborted those that were to commit.
 func (s *Service) hangUp(caller context.Context, now time.Time) {
 	for id := range s.callers[caller] {
+		s.noteLeaver(caller, id, "")
 		s.queue.End(now, id)
 	}
 	delete(s.callers, caller)
@@ -323,6 +365,9 @@ func (s *Service) perform(action queue.Action) {
 	case queue.Answer:
 		c := s.calls[a.ID]
 		delete(s.calls, a.ID)
+		for i := range a.Loans {
+			a.Loans[i].Idle = min(a.Loans[i].Idle, time.Since(c.queuedSince))
+		}
 		c.reply.Loans, c.reply.Batons, c.reply.Lockers, c.reply.Awaited = a.Loans, a.Batons, a.Lockers, a.Awaited
 		if c.reply.Serial = s.ranks + int64(a.Place); c.Want == queue.Draw && a.Verdict == queue.Granted {
 			s.afterDraws(c.Sequences, c.done)
@@ -332,7 +377,7 @@ func (s *Service) perform(action queue.Action) {
 			close(c.done)
 			return
 		}
-		drawn := s.draw(c.Draws)
+		drawn := s.draw(c.Draws, c.Shown, c.Patient)
 		go func() {
 			defer close(c.done)
 			var err error
@@ -350,16 +395,23 @@ func (s *Service) perform(action queue.Action) {
 			byTable[sc][row] = a.Traces[i]
 		}
 		for sc, rows := range byTable {
-			go sc.look(rows)
+			go sc.look(rows, a.Patient)
 		}
 	case queue.Start:
 		s.runs[a.Batch] = s.newRun(a.Batch)
 		go s.runs[a.Batch].commit()
 		s.readyForFlips(s.calls[a.Leader])
+		s.forgetDeparted(s.Picture())
 	case queue.Turn:
 		if r := s.runs[a.Batch]; r != nil { // it may have failed since the turn was given
+			if a.Licensed {
+				r.licence = s.lanes[s.calls[a.Leader].Lane].grant
+			}
+			r.guestsAhead = slices.Collect(maps.Values(s.leavers))
 			r.turns <- a
 		}
+	case queue.Repaid:
+		s.endWaits(a.Number)
 	}
 }
 

@@ -27,7 +27,7 @@ var batchSettings = map[string]string{
 	"application_name": "cleave batch", "search_path": "pg_catalog", "client_encoding": "UTF8", "default_transaction_read_only": "off",
 	"default_transaction_isolation": "read committed", "statement_timeout": "0", "idle_session_timeout": "0",
 	"lock_timeout": "50ms", "idle_in_transaction_session_timeout": "500ms",
-	"plan_cache_mode": "force_generic_plan", "jit": "off", "enable_seqscan": "off", "enable_hashjoin": "off", "enable_mergejoin": "off",
+	"plan_cache_mode": "force_generic_plan", "jit": "off", "enable_seqscan": "off", "enable_tidscan": "on", "enable_hashjoin": "off", "enable_mergejoin": "off",
 }
 
 var checkBatch = wire.Query{SQL: `SELECT cleave.check_batch()`}
@@ -35,6 +35,7 @@ var checkBatch = wire.Query{SQL: `SELECT cleave.check_batch()`}
 // share is a batch's work in one store.
 type share struct {
 	*run
+	acting
 	at         *store.Store
 	conn       *pool.Conn
 	targets    []shape.Target
@@ -95,7 +96,7 @@ func (sh *share) open() error {
 	groups = slices.DeleteFunc(sorted(groups), func(group string) bool { return group == "0" })
 	sh.add(wire.Query{SQL: "BEGIN"}, nil)
 	sh.add(wire.Text(`SELECT pg_current_xact_id()::xid::text, cleave.begin_batch($1, $2, $3, $4), pg_try_advisory_xact_lock(`+shape.BatchLock("pg_current_xact_id()::xid")+`)`,
-		sh.Token, sh.picture.Epochs, strconv.FormatInt(sh.picture.Catalog.Version, 10), literal.Array(groups)),
+		sh.Token(), sh.picture.Epochs, strconv.FormatInt(sh.picture.Catalog.Version, 10), literal.Array(groups)),
 		func(r wire.Result) {
 			xid, _ := strconv.ParseUint(string(r.Rows[0][0]), 10, 32)
 			sh.xid = uint32(xid)
@@ -104,10 +105,12 @@ func (sh *share) open() error {
 	if len(tables) > 0 {
 		sh.add(wire.Query{SQL: "LOCK " + strings.Join(sorted(tables), ", ") + " IN ROW EXCLUSIVE MODE"}, nil)
 	}
-	for _, t := range sh.targets {
-		sh.add(digestQuery(t), func(r wire.Result) { sh.checkDigest(t, r) })
+	if sh.openLogs(); !sh.replans {
+		for _, t := range sh.targets {
+			sh.add(digestQuery(t), func(r wire.Result) { sh.checkDigest(t, r) })
+		}
 	}
-	disturbed := wire.Text(`SELECT * FROM cleave.disturbed_since($1, $2)`, sh.Token, strconv.FormatInt(sh.oldestSeen(), 10))
+	disturbed := wire.Text(`SELECT * FROM cleave.disturbed_since($1, $2)`, sh.Token(), strconv.FormatInt(sh.oldestSeen(), 10))
 	disturbed.ResultFormats = binaryFormat
 	sh.add(disturbed, sh.checkDisturbances)
 	for _, k := range sh.keys {
@@ -175,7 +178,7 @@ func (sh *share) copyRows() {
 	for _, m := range sh.members {
 		for _, row := range m.Deferred.Inserts {
 			spec := m.specs[row.Spec]
-			if spec.Store != sh.at.Name {
+			if spec.Store != sh.at.Name || spec.OnInsert != nil {
 				continue
 			}
 			if bySpec[spec] == nil {
@@ -231,7 +234,11 @@ func (sh *share) lockRows() {
 				sh.sight(row, found[row], f.steps[row])
 			}
 		})
-		sh.calls[len(sh.calls)-1].fail = func(*pgconn.PgError) { sh.lockFailed = true }
+		sh.calls[len(sh.calls)-1].fail = func(e *pgconn.PgError) {
+			if sh.lockFailed = true; f.specs[0].Policed() && e.Where != "" && !isWait(e.Code) && !isPassing(e.Code) { // a policy's function has failed
+				sh.failedNote = f.specs[0].Firing().FailureNote
+			}
+		}
 	}
 }
 
@@ -274,6 +281,7 @@ func (sh *share) updateRows() {
 	sh.add(checkBatch, nil)
 	for _, f := range sh.folds {
 		if f.specs[0].Firing() != nil {
+			sh.findRows(f)
 			continue
 		}
 		q, steps := f.query()
@@ -305,6 +313,9 @@ func (sh *share) updateRows() {
 // Exec implements wire.Execer for a store that is prepared: the batch's work goes ahead of the PREPARE.
 func (sh *share) Exec(_ context.Context, prepare ...wire.Query) ([]wire.Result, error) {
 	sh.copyRows()
+	if sh.err = sh.fireEarly(); sh.err != nil {
+		return nil, sh.err
+	}
 	if len(sh.folds) > 0 {
 		if _, sh.err = sh.send(); sh.err == nil {
 			sh.err = sh.awaitTurn()

@@ -2,9 +2,14 @@ package batch
 
 import (
 	"context"
+	"log/slog"
 	"math"
+	"sync"
 	"time"
 
+	"github.com/jackc/pgx/v5/pgxpool"
+
+	"cleave/internal/commit/xact"
 	"cleave/internal/hot/shape"
 	"cleave/internal/pg/literal"
 	"cleave/internal/pg/wire"
@@ -42,19 +47,33 @@ func (s *Service) expect(_ context.Context, request []byte) ([]byte, error) {
 	}
 	at, err := s.Stores.Get(e.Store)
 	if c := (&call{Request: Request{Origin: e.Origin, Bodies: map[Ref][]byte{e.Origin: e.Body}}}); err == nil && s.resolve(c) {
-		go WarmOwn(at, warmOwnConns)
+		go WarmOwn(at, warmOwnConns, warmOwnConns)
 		s.warm(at, c.origin, e.Tables)
 	}
 	return nil, err
 }
 
 // warm opens connections for batches, and has their backends get to know some tables.
-func (s *Service) warm(at *store.Store, o *origin, tables []string) {
-	queries := []wire.Query{wire.Text(`SELECT cleave.begin_batch($1, '', '', '{}')`, s.Token), OpenTables(tables)}
+func (s *Service) warm(at *store.Store, o *origin, tables []string, plans ...wire.Query) {
+	queries := []wire.Query{wire.Text(`SELECT cleave.begin_batch($1, '', '', '{}')`, s.Token()), OpenTables(tables)}
 	for _, table := range tables {
 		queries = append(queries, digestQuery(shape.Target{Table: table, Width: math.MaxInt16}))
 	}
-	s.Pools.Warm(s.Stores.Context(), at, o.login, o.settings, warmConns, func(conn *pool.Conn) { _, _ = conn.Exec(s.Stores.Context(), queries...) })
+	s.Pools.Warm(s.Stores.Context(), at, o.login, o.settings, warmConns, func(conn *pool.Conn) { PlanAhead(conn, s.Token(), queries, plans...) })
+}
+
+// PlanAhead has a follower's backend plan queries that it may not run until it owns their tables. They must be ones that only an owner is sent.
+func PlanAhead(conn *pool.Conn, token string, setUp []wire.Query, queries ...wire.Query) {
+	conn.QueueSilent(new(wire.Text(`SELECT cleave.plan_ahead($1)`, token)))
+	for i := range setUp {
+		conn.QueueSilent(&setUp[i])
+	}
+	for i := range queries {
+		conn.QueueRelay(&queries[i], wire.Portal{BindOnly: true})
+	}
+	if _, err := conn.Exec(context.Background()); err != nil {
+		slog.Debug("cannot plan ahead of a flip", "error", err)
+	}
 }
 
 // OpenTables returns a query that has a backend load what it keeps of some tables and their indexes. It takes no privilege on those.
@@ -63,20 +82,23 @@ func OpenTables(tables []string) wire.Query {
 		FROM pg_catalog.unnest($1::pg_catalog.text[]) name, pg_catalog.to_regclass(name) rel`, literal.Array(tables))
 }
 
-// WarmOwn has n of cleave's own connections to a store be open, with the code for draws and watches loaded.
-func WarmOwn(at *store.Store, n int) {
+// WarmOwn has n of cleave's own connections to a store be open, with the code for barriers and draws loaded, and in some that for watches.
+func WarmOwn(at *store.Store, n, watchers int) {
 	ctx, cancel := context.WithTimeout(context.Background(), warmEvery)
 	defer cancel()
 	db, err := at.Pool(ctx)
 	if err != nil {
 		return
 	}
-	for range n {
-		conn, err := db.Acquire(ctx)
-		if err != nil {
-			return
-		}
-		defer conn.Release()
-		_, _ = conn.Exec(ctx, `SELECT cleave.begin_rehearsals(''), cleave.watch_inserts('{}')`)
+	var all sync.WaitGroup // at once, so that each takes another, and none is kept from other work for long
+	for i := range n {
+		all.Go(func() {
+			_ = db.AcquireFunc(ctx, func(conn *pgxpool.Conn) error { // whoever needs the store will be told
+				_, _ = xact.Prepared(ctx, conn)
+				_, err := conn.Exec(ctx, `SELECT cleave.begin_rehearsals(''), cleave.decided('{}', '{}'), CASE WHEN $1 THEN cleave.watch_inserts('{}') END`, i < watchers)
+				return err
+			})
+		})
 	}
+	all.Wait()
 }

@@ -14,7 +14,9 @@ type pass struct {
 	readyAhead  bool // and holders are to let it go first
 	drawAhead   bool // a member will draw its ids once the row's tickets are in, so no further ones are issued
 	batch       *Batch
-	skipped     int // of the tickets, so many at the front have no ids that are waited for
+	borrowers   int  // that wait for it as their first row
+	expected    bool // by the next borrower of a busier row
+	skipped     int  // of the tickets, so many at the front have no ids that are waited for
 }
 
 // advance is one walk along the line.
@@ -25,8 +27,13 @@ type advance struct {
 	tables   map[string]*roaming
 	ticketed map[string]bool // what hasTickets has found since the last ticket
 	scouts   []string
+	hurried  bool   // one of those is for a request that is not Patient
 	more     uint64 // the stamp of the earliest ticket that may yet name further rows
 	waiting  bool
+	nextUp   []*txn // the borrowers that have a first row or are next for it, and have named Likely ones
+
+	unbatched int    // members
+	followers []*txn // those of them that could have their rows, and have found no place in a batch
 }
 
 // Advance grants what can be granted. If anything still waits, it must be called again soon even without an event.
@@ -37,17 +44,12 @@ func (q *Queue) Advance(now time.Time) (actions []Action, waiting bool) {
 	if a.markCrowds(); q.vacated == q.passes {
 		a.promote()
 	}
-	for _, t := range q.line {
-		if k := t.ticket; k != nil && k.more && k.first != 0 && k.holds() && t.Want != Commit && now.Sub(k.issued) < morePatience && (a.more == 0 || k.first < a.more) {
-			a.more = k.first
-		}
-		if t.roams != nil {
-			a.noteRoamer(t)
-		}
-	}
+	a.survey()
 	for _, t := range q.line {
 		if t.Want != nothing && t.batch == nil {
+			scouts := len(a.scouts)
 			a.serve(t)
+			a.hurried = a.hurried || len(a.scouts) > scouts && !t.Patient
 			a.waiting = a.waiting || t.Want != nothing && t.batch == nil
 		}
 		if t.Want == Hold || t.Want == Approach || t.near && t.held == nil && now.Sub(t.since) < backlogPatience {
@@ -56,20 +58,41 @@ func (q *Queue) Advance(now time.Time) (actions []Action, waiting bool) {
 			}
 		}
 	}
+	a.admitFollowers()
 	a.unpark()
 	a.startBatches()
+	a.endWaits()
 	if a.scouts != nil {
 		traces := make([]Trace, len(a.scouts))
 		for i, name := range a.scouts {
 			traces[i] = q.rows[name].trace
 		}
-		q.actions = append(q.actions, Scout{a.scouts, traces})
+		q.actions = append(q.actions, Scout{a.scouts, traces, !a.hurried})
 	}
 	if now.Sub(q.swept) > keptFor {
 		q.sweep(now)
 	}
 	actions, q.actions = q.actions, nil
 	return actions, a.waiting
+}
+
+// survey comes before the walk.
+func (a *advance) survey() {
+	defer a.expectBorrowers()
+	for _, t := range a.line {
+		if t.Borrows {
+			a.noteBorrower(t)
+		}
+		if k := t.ticket; k != nil && k.more && k.first != 0 && k.holds() && t.Want != Commit && a.awaitsMore(t) && (a.more == 0 || k.first < a.more) {
+			a.more = k.first
+		}
+		if t.roams != nil {
+			a.noteRoamer(t)
+		}
+		if t.Want == Commit && t.batch == nil {
+			a.unbatched++
+		}
+	}
 }
 
 // visit returns what this walk knows of a row.
@@ -89,6 +112,10 @@ func (a *advance) serve(t *txn) {
 	}
 	if k := t.ticket; k != nil && t.Want != Free && t.Want != Claim && t.Want != Settle && !k.holds() || t.lost && t.Want == Commit {
 		a.answer(t, Passed)
+		return
+	}
+	if t.Try != 0 {
+		a.try(t)
 		return
 	}
 	switch t.Want {

@@ -24,7 +24,7 @@ type Batch struct {
 	Seize   string
 
 	members []*txn
-	after   map[ID][]ID // by member: the last ahead of it in each of its rows' chains
+	after   map[ID][]ID // by member: the last ahead of it in each of its rows' chains, and those that it trails
 	rows    []*row
 	lane    *lane
 	stamp   uint64
@@ -33,9 +33,10 @@ type Batch struct {
 	ready   bool
 	parked  uint64 // the pass in which guests could last go ahead of it; 0 if it has waited for none
 	started time.Time
+	gap     time.Time // when it began to wait for guests
 	turned  time.Time
 
-	does, shuns []string // of all its members
+	does, shuns, fires []string // of all its members
 }
 
 // Start is the Action that begins a batch. Its ids are to be drawn after those of all earlier actions.
@@ -44,7 +45,8 @@ type Start struct{ *Batch }
 // Turn answers Ready.
 type Turn struct {
 	*Batch
-	Go bool // if not, the batch must fail
+	Go       bool // if not, the batch must fail
+	Licensed bool // it must not commit without its lane's licence
 	// Versions has those rows that no foreigner may have changed. A change of any other is only to be reported.
 	Versions map[string]uint32
 	Traces   map[string]Trace // that the batch's own must follow, in those rows
@@ -78,6 +80,7 @@ type lane struct {
 	pace     time.Duration // how long the serial step takes
 	lead     time.Duration // how long a batch takes to get ready for it
 	slow     bool          // the last serial step took over slowStep
+	started  time.Time     // its last batch
 	free     time.Time     // when all the batches under way should be through it
 }
 
@@ -111,28 +114,47 @@ func (a *advance) admit(t *txn) {
 	if a.now.Before(t.resume) || t.handed == nil && !a.allClear(t) || t.handed != nil && !a.chainsClear(t) {
 		return
 	}
-	if b := a.batchFor(t); b != nil && t.mayJoin(b) && (t.handed != nil || !a.followsTicket(t)) {
-		t.batch, b.members = b, append(b.members, t)
-		a.forming[t.Lane], b.does, b.shuns = b, union(b.does, t.Does), union(b.shuns, t.Shuns)
-		for _, r := range t.rows {
-			if r.isIdle() && a.now.Sub(r.seen) > freshFor { // its table may even have been in another store
-				r.unwatched = a.now
-			}
-			if t.handed == nil {
-				r.served.members++
-				r.blind++
-			}
-			if r.batch == nil {
-				r.batch, b.rows = b, append(b.rows, r)
-			}
-			if r.contested() && t.ticket == nil && (b.Seize == "" || r.strikes > a.rows[b.Seize].strikes) {
-				b.Careful, b.Seize = true, r.name
-			}
-		}
+	if b := a.batchFor(t); b != nil && t.mayJoin(b) && !a.trailsOutside(t, b) && !t.followsFiring(t.rows) && (t.handed != nil || !a.followsTicket(t)) {
+		a.join(t, b)
 		return
 	}
 	for _, r := range t.rows {
 		r.drawAhead = r.drawAhead || t.IDs
+	}
+	if t.handed == nil {
+		a.followers = append(a.followers, t)
+	}
+}
+
+func (a *advance) join(t *txn, b *Batch) {
+	t.batch, b.members, b.fires = b, append(b.members, t), union(b.fires, t.Fires)
+	a.forming[t.Lane], b.does, b.shuns = b, union(b.does, t.Does), union(b.shuns, t.Shuns)
+	for _, r := range t.rows {
+		if r.isIdle() && a.now.Sub(r.seen) > freshFor { // its table may even have been in another store
+			r.unwatched = a.now
+		}
+		if t.handed == nil {
+			r.served.members++
+			r.blind++
+		}
+		if r.batch == nil {
+			r.batch, b.rows = b, append(b.rows, r)
+		}
+		if r.contested() && t.ticket == nil && (b.Seize == "" || r.strikes > a.rows[b.Seize].strikes) {
+			b.Careful, b.Seize = true, r.name
+		}
+	}
+}
+
+// admitFollowers lets those join a new batch who have waited for a member further back in the line. The line is not in the order
+// of the ids, so a chain of tickets would otherwise take a batch for each link.
+func (a *advance) admitFollowers() {
+	if len(a.forming) == 0 {
+		return
+	}
+	slices.SortStableFunc(a.followers, func(x, y *txn) int { return cmp.Compare(x.drawn(), y.drawn()) })
+	for _, t := range a.followers {
+		a.admit(t)
 	}
 }
 
@@ -158,7 +180,7 @@ func (a *advance) batchFor(t *txn) *Batch {
 		l = &lane{pace: minPace}
 		a.lanes[t.Lane] = l
 	}
-	if l.undecided >= l.depth() || l.undecided > 0 && (l.draining || !l.isDue(a.now)) {
+	if l.undecided >= l.depth() || l.undecided > 0 && (l.draining || !l.isDue(a.now)) || t.Patient && a.unbatched < company && a.now.Sub(l.started) < batchGap {
 		return nil
 	}
 	if a.forming == nil {
@@ -175,7 +197,7 @@ func (a *advance) startBatches() {
 	slices.SortFunc(formed, func(x, y *Batch) int { return cmp.Compare(x.members[0].id, y.members[0].id) })
 	for _, b := range formed {
 		a.stamp++
-		b.stamp, b.started = a.stamp, a.now
+		b.stamp, b.started, b.lane.started = a.stamp, a.now, a.now
 		b.lane.free = a.now.Add(b.lane.lead + b.lane.pace)
 		b.lane.undecided++
 		b.lane.draining = false
@@ -184,7 +206,7 @@ func (a *advance) startBatches() {
 		for _, t := range b.members {
 			b.Members = append(b.Members, t.id)
 		}
-		b.noteChains()
+		a.noteChains(b)
 		for _, r := range b.rows {
 			r.batches, r.batch = append(r.batches, b), nil
 		}
@@ -217,6 +239,9 @@ func (q *Queue) offerTurn(now time.Time, b *Batch) {
 	if !b.ready || slices.ContainsFunc(b.rows, func(r *row) bool { return r.batches[0] != b }) || q.park(now, b) {
 		return
 	}
+	if q.awaitsShown(b) {
+		return
+	}
 	b.ready = false
 	turn := Turn{Batch: b, Go: (b.Careful || !b.stale) && !slices.ContainsFunc(b.rows, (*row).hasGuest) && !slices.ContainsFunc(b.members, func(t *txn) bool { return !q.inOrder(t, now) })}
 	for i := 0; turn.Go && i < len(b.members); i++ {
@@ -224,6 +249,7 @@ func (q *Queue) offerTurn(now time.Time, b *Batch) {
 	}
 	if turn.Go {
 		b.lane.reckon(now)
+		turn.Licensed = q.needsLicence(b)
 		b.turned, turn.Versions, turn.Traces = now, map[string]uint32{}, map[string]Trace{}
 		for _, r := range b.rows {
 			turn.Traces[r.name] = r.trace
@@ -241,6 +267,7 @@ func (q *Queue) offerTurn(now time.Time, b *Batch) {
 
 // Done ends a batch. Members that are neither decided nor refused wait for another.
 func (q *Queue) Done(now time.Time, b *Batch, o Outcome) {
+	q.noteFired(b)
 	b.lane.undecided--
 	b.ready = false
 	if o.Decided && !b.turned.IsZero() {

@@ -12,18 +12,22 @@ import (
 type client struct {
 	*actor
 	history
-	sim      *sim
-	id       ID
-	late     bool
-	ticketed bool
-	covered  []string
-	drew     bool
-	turns    int
-	inHand   [sequences][]int
-	hidden   []givenID
-	claims   []string
-	version  uint32
-	found    []uint32
+	sim               *sim
+	id                ID
+	late              bool
+	falters           bool
+	ticketed          bool
+	covered           []string
+	likely            []string
+	drew              bool
+	turns             int
+	inHand            [sequences][]int
+	hidden            []givenID
+	fires, firesAhead []string // its trigger draws from sequence 1, or does nothing
+	claims            []string
+	version           uint32
+	found             []uint32
+	follows           []sight // that came before its commit
 
 	asked, granted time.Time // of a holder, by the queue's clock
 }
@@ -59,6 +63,10 @@ var kinds = map[string]func(*client) bool{
 	"stray": func(c *client) bool {
 		return c.updateSome() && c.reserve() && c.drawLive(c.rand.IntN(sequences)) && c.commit()
 	},
+	"ledger": func(c *client) bool { return c.updateSome() && c.fire(false) && c.commit() },
+	"outbox": func(c *client) bool {
+		return c.updateSome() && (c.chance(50) || c.extend(Request{}, &[sequences]int{1, 0}) && c.show(0, false)) && c.fire(true) && c.commit()
+	},
 	"reader": func(c *client) bool { return c.updateSome() && c.query() && c.hide() && c.commit() },
 	"writer": func(c *client) bool {
 		c.writes = true
@@ -91,6 +99,10 @@ var kinds = map[string]func(*client) bool{
 	"turner": func(c *client) bool {
 		return c.update() && c.show(0, false) && c.hold(false) && c.work()
 	},
+	"falterer": func(c *client) bool {
+		c.falters = true
+		return c.updateSome() && c.show(0, false) && c.hold(false) && c.use() && (c.chance(80) || c.finish())
+	},
 	"last": func(c *client) bool {
 		return c.updateSome() && c.show(0, false) && c.show(1, false) && c.hold(true) && c.finish()
 	},
@@ -109,6 +121,8 @@ var kinds = map[string]func(*client) bool{
 	},
 	"peeker":  func(c *client) bool { return c.borrowSome() && c.lockLoans() && c.work() },
 	"quitter": func(c *client) bool { return c.borrowSome() && c.quit() },
+	"watcher": (*client).watch,
+	"revoker": (*client).revoke,
 	"guest":   func(c *client) bool { return c.updateSome() && c.visit() && c.finish() },
 	"fickle": func(c *client) bool { // a guest that draws after all
 		return c.update() && c.visit() && c.ask(Request{Want: Hold, Rows: c.rows, Guest: true, Sequences: []string{"0", "1"}}, nil).verdict == Granted && c.work()
@@ -204,6 +218,13 @@ func (c *client) updateSome() bool { return c.update() && (c.chance(70) || c.upd
 func (c *client) hide() bool {
 	for sequence := range sequences {
 		c.hidden = append(c.hidden, givenID{sequence: sequence, under: len(c.rows)})
+	}
+	return true
+}
+
+func (c *client) fire(ahead bool) bool {
+	if c.fires = []string{"1"}; ahead {
+		c.firesAhead = c.fires
 	}
 	return true
 }
@@ -306,7 +327,10 @@ func (c *client) commit() bool {
 		lane = "b"
 	}
 	r := Request{Want: Commit, Rows: c.rows, IDs: hidden != nil, Sequences: hidden, Lane: lane, Ticketed: c.ticketed, Values: c.valuesLeft()}
-	if c.writes {
+	if r.IDs = r.IDs || c.firesAhead != nil && !c.drew; c.sim.planted != "the queue hears of no trigger" {
+		r.Fires, r.FiresAhead = c.fires, c.firesAhead
+	}
+	if c.follows = c.sim.sights; c.writes {
 		r.Does = []string{"table"}
 	}
 	if c.read != nil && c.sim.planted != "a reader shares a writer's batch" {
@@ -322,7 +346,7 @@ func (c *client) lockAll() bool {
 
 // hold makes the client a holder. What its ticket has vouched for must still be so under its locks.
 func (c *client) hold(last bool) bool {
-	r := Request{Want: Hold, Rows: c.rows, Last: last, Ticketed: c.ticketed, Further: !c.granted.IsZero()}
+	r := Request{Want: Hold, Rows: c.rows, Last: last, Falters: c.falters, Ticketed: c.ticketed, Further: !c.granted.IsZero()}
 	call := c.ask(r, nil)
 	if c.asked, c.granted = call.asked, call.at; call.verdict != Granted || !c.lockAll() {
 		return false
@@ -374,7 +398,7 @@ func (c *client) finish() bool {
 	c.sleep(c.sim.hop())
 	switch {
 	case c.chance(c.sim.failures): // it rolls back
-	case !c.granted.IsZero() && c.chance(c.sim.onlyLocks):
+	case !c.granted.IsZero() && (!c.falters || c.sim.planted == "one that falters only locks") && c.chance(c.sim.onlyLocks):
 		c.world.commit(&c.history, 0)
 	default:
 		c.world.commit(&c.history, c.xid())

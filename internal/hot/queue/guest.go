@@ -12,11 +12,13 @@ import (
 // The queue must still know of any foreigner. So a guest reports how it has found its rows, and how it leaves them.
 
 const (
-	gatherFor = 10 * time.Millisecond // guests wait this long for a gap before a batch makes one, so that several share it
-	leastStay = 40 * time.Millisecond // batches wait for a guest for at least this long
-	stayTrips = 6                     // or as long as so many take to get ready
-	tardyAt   = 3                     // after so many of one kind in a row have stayed longer,
-	tardyFor  = 5 * time.Second       // they are ordinary holders for this long
+	gatherFor = 10 * time.Millisecond  // guests wait this long for a gap before a batch makes one, so that several share it
+	behindAt  = 80 * time.Millisecond  // those that have waited this long follow one another at their row,
+	joinFor   = 80 * time.Millisecond  // until the gap is this old
+	leastStay = 100 * time.Millisecond // batches wait for a guest for at least this long
+	stayTrips = 12                     // or as long as so many take to get ready
+	tardyAt   = 3                      // after so many of one kind in a row have stayed longer,
+	tardyFor  = 5 * time.Second        // they are ordinary holders for this long
 )
 
 // guest is a transaction's standing as one.
@@ -83,6 +85,7 @@ func (q *Queue) askAsGuest(now time.Time, t *txn) {
 	case t.Want != Hold:
 		q.noteSeries(t.Sequences)
 		q.noteSeries(t.Later)
+		q.noteSeries(t.FiresAhead)
 	case t.Guest:
 	case slices.ContainsFunc(t.visits, hasTicket):
 		q.answer(t, Passed)
@@ -114,7 +117,7 @@ func (t *txn) turnHolder() {
 
 // host is hold for a guest. It is false if that must wait as any holder does.
 func (a *advance) host(t *txn) bool {
-	if !t.Guest || t.Unreported || a.now.Sub(t.since) > holderPatience {
+	if !t.Guest || t.Unreported || a.isKeptWaiting(t) {
 		return false
 	}
 	between, crowded := true, false
@@ -126,7 +129,7 @@ func (a *advance) host(t *txn) bool {
 			slices.ContainsFunc(r.tickets, func(other *txn) bool { return other.ticket.counts && a.inForce(other) }) {
 			return false
 		}
-		awaited := t.visits == nil && len(r.batches) > 0 && r.batches[0].ready && r.batches[0].parked < a.passes
+		awaited := t.visits == nil && len(r.batches) > 0 && r.batches[0].ready && !a.sharesGap(t, r.batches[0])
 		between, crowded = between && !r.isTurned() && r.state != scouting && !awaited, crowded || len(r.holders) > 0
 	}
 	if between && !crowded {
@@ -137,6 +140,16 @@ func (a *advance) host(t *txn) bool {
 		a.answer(t, Impatient)
 	}
 	return true
+}
+
+// isKeptWaiting says whether a guest has waited long, and not merely in a line that moves. As a holder it would only slow that line down.
+func (a *advance) isKeptWaiting(t *txn) bool {
+	return a.now.Sub(t.since) > holderPatience && (len(t.rows) != 1 || a.now.Sub(t.rows[0].taken) > holderPatience)
+}
+
+// sharesGap says whether a guest may go ahead of a batch that is ready. A row that served one in each gap would fall behind a busy sale.
+func (a *advance) sharesGap(t *txn, b *Batch) bool {
+	return b.parked >= a.passes || b.parked > 0 && b.gap.Sub(t.since) > behindAt && a.now.Sub(b.gap) < joinFor
 }
 
 // welcome comes before a grant. It returns nil unless that is a guest's.
@@ -173,7 +186,7 @@ func (q *Queue) park(now time.Time, b *Batch) bool {
 		return false
 	}
 	if b.parked == 0 {
-		b.parked = q.passes + 1
+		b.parked, b.gap = q.passes+1, now
 	}
 	if !slices.Contains(q.parked, b) {
 		q.parked = append(q.parked, b)
@@ -189,10 +202,12 @@ type tardiness struct {
 
 // seeOff comes as a transaction ends.
 func (q *Queue) seeOff(now time.Time, t *txn) {
-	if t.visits != nil && q.staysLong(t, now) {
-		q.tardy[t.kind] = tardiness{q.tardy[t.kind].count + 1, now}
-	} else if t.visits != nil {
+	switch run := q.tardy[t.kind]; {
+	case t.visits == nil:
+	case !q.staysLong(t, now):
 		delete(q.tardy, t.kind)
+	case !t.arrived.Before(run.last): // all whom one stall has caught, as in a flip, count as one
+		q.tardy[t.kind] = tardiness{run.count + 1, now}
 	}
 }
 

@@ -113,12 +113,12 @@ func (a *advance) mayHold(t *txn, r *row) bool {
 }
 
 // takesSecond lets a second holder wait in the store, unless members are waiting too: the row then changes hands sooner.
-// It could get there first, so neither may rely on a ticket or on a row's value. It meets another holder on one row only, so it closes no cycle of waits.
+// It could get there first, so neither may rely on a ticket or on a row's value. The two meet only on the row that each locks first, so it closes no cycle of waits.
 // Its other rows are idle meanwhile, which pays only while holders relay this one.
 // Among slow holders it waits until the first must have woken, so that they keep their order.
 func (r *row) takesSecond(t *txn, now time.Time) bool {
 	first, woken := r.holders[0], !r.slow || now.Sub(r.heldSince()) > briefHold
-	return len(r.holders) == 1 && woken && !r.memberAhead && !first.shown && first.ticket == nil && !t.Sole && t.ticket == nil && t.held == nil &&
+	return len(r.holders) == 1 && t.Rows[0] == r.name && !r.lockedLater && woken && !r.memberAhead && !first.shown && first.ticket == nil && !t.Sole && t.ticket == nil && t.held == nil &&
 		!slices.ContainsFunc(t.rows, func(other *row) bool { return other != r && (len(other.holders) > 0 || r.relayed.IsZero()) })
 }
 
@@ -127,7 +127,7 @@ func (r *row) takesFurther(t *txn) bool {
 	return t.Further && !t.Sole && t.ticket == nil && !slices.ContainsFunc(r.holders, func(other *txn) bool { return other.sole || other.shown && !r.occupied || other.ticket != nil })
 }
 
-// grant gives a holder its rows. Only a Last one, or a borrower, leaves the later tickets their chance.
+// grant gives a holder its rows. Only a Last one, one that Falters, or a borrower leaves the later tickets their chance.
 func (a *advance) grant(t *txn) {
 	t.sole = t.Sole && (t.sole || t.held == nil)
 	t.shown = t.shown || t.sole
@@ -144,8 +144,12 @@ func (a *advance) grant(t *txn) {
 		t.heldSince = a.now
 		a.grants++
 	}
+	had := len(t.held)
 	for i, name := range t.Rows {
 		r := a.rows[name]
+		if !t.borrows {
+			r.legacy = legacy{}
+		}
 		if t.ticket != nil {
 			answer.Versions = append(answer.Versions, r.version)
 		}
@@ -159,10 +163,11 @@ func (a *advance) grant(t *txn) {
 			r.taken = a.now
 		}
 		if !slices.Contains(t.held, r) {
+			r.lockedLater = len(t.held) > had
 			t.held, r.holders, r.seen = append(t.held, r), append(r.holders, t), a.now
 			r.served.holders++
 		}
-		if !t.Last && !t.borrows && !slices.Contains(t.visits, r) {
+		if !t.Last && !t.Falters && !t.borrows && !slices.Contains(t.visits, r) {
 			r.overtake(t)
 		}
 	}

@@ -38,6 +38,9 @@ func union(a, b []string) []string {
 
 // followsDrawer says whether a request would draw ahead of an earlier ticket on these rows that is worth waiting for.
 func (a *advance) followsDrawer(t *txn, rows []*row) bool {
+	if t.followsFiring(rows) {
+		return true
+	}
 	for _, r := range rows {
 		for _, other := range slices.Backward(r.drawnBefore(t)) { // the nearest is the likeliest
 			if k := other.ticket; (meet(k.later, t.Sequences) || t.Want != Draw && meet(k.now, t.Sequences)) && a.worthWaiting(other, a.now) {
@@ -127,16 +130,24 @@ func (q *Queue) endDraw(k *ticket) {
 	if k.now == nil {
 		return
 	}
-	q.stamp++
 	for _, r := range k.rows {
-		if r.drawing = without(r.drawing, k); r.drawnAt == nil {
+		r.drawing = without(r.drawing, k)
+	}
+	q.noteDrawn(k.rows, k.now)
+	k.now = nil
+}
+
+// noteDrawn follows draws under some rows that have had no stamp.
+func (q *Queue) noteDrawn(rows []*row, sequences []string) {
+	q.stamp++
+	for _, r := range rows {
+		if r.drawnAt == nil {
 			r.drawnAt = map[string]uint64{}
 		}
-		for _, sequence := range k.now {
+		for _, sequence := range sequences {
 			r.drawnAt[sequence] = q.stamp
 		}
 	}
-	k.now = nil
 }
 
 // noteRequest tells a ticket of its transaction's next request.
@@ -153,5 +164,6 @@ func (q *Queue) noteRequest(k *ticket, r *Request) {
 // isOutdrawn says whether a statement may have drawn later ids under the row than those that a ticket brings to it.
 func (r *row) isOutdrawn(k *ticket) bool {
 	return slices.ContainsFunc(k.handed, func(sequence string) bool { return r.drawnAt[sequence] > k.first }) ||
-		slices.ContainsFunc(r.drawing, func(other *ticket) bool { return meet(other.now, k.handed) })
+		slices.ContainsFunc(r.drawing, func(other *ticket) bool { return meet(other.now, k.handed) }) ||
+		slices.ContainsFunc(r.batches, func(b *Batch) bool { return b.mayOutdraw(k) })
 }

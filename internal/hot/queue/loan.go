@@ -17,31 +17,43 @@ const (
 	shortestHalt = 2 * time.Second
 	longestHalt  = time.Minute
 
+	// ValueLife is how long a value that was found in the store may stand for the row, as long as the queue lets nobody else in.
+	ValueLife = 250 * time.Millisecond
+
 	loanPatience = 2 * time.Second // a holder that others may be waiting for waits this long for a chain that does not move
 )
 
 // Value is what is known of a row, by column. The queue only passes it on.
-type Value map[int][]byte
+type Value = map[int][]byte
 
 // Loan is what a borrower is told of a row.
 type Loan struct {
-	_     struct{}      `cbor:",toarray"`
-	Value Value         // nil if nobody is ahead, and the store has the row's
-	Idle  time.Duration // for which nobody that the queue has let in can have changed it
+	_      struct{}      `cbor:",toarray"`
+	Value  Value         // nil if nobody is ahead, and the store has the row's
+	Stored Value         // if nobody is ahead, and a batch has left the row so while the borrower waited
+	Idle   time.Duration // for which nobody that the queue has let in can have changed it
 }
 
 // loan is a transaction's standing as a borrower.
 type loan struct {
-	borrows bool
-	handed  []*row // in whose chains it is
-	ahead   []*txn // whose values it was given
-	heirs   []*txn // who were given its own
-	lost    bool   // one of those ahead has not committed, or may not have
+	borrows  bool
+	queuedAt time.Time // for its first row
+	handed   []*row    // in whose chains it is
+	ahead    []*txn    // whose values it was given
+	heirs    []*txn    // who were given its own
+	lost     bool      // one of those ahead has not committed, or may not have
 }
 
 type link struct {
 	*txn
 	value Value
+}
+
+// legacy is how the last borrower has left a row.
+type legacy struct {
+	value   Value
+	version uint32
+	at      time.Time // when its batch had its turn
 }
 
 // halt is a time in which a table's rows are not lent.
@@ -60,13 +72,14 @@ func (a *advance) mayBorrow(t *txn, r *row) bool {
 		return false
 	case slices.ContainsFunc(r.chain, func(l link) bool { return l.lost || l.ended || l.Want != Commit }):
 		return false
-	case t.held == nil && (t.followsHolder(r) || r.readyAhead):
+	case t.held == nil && (t.followsHolder(r) || r.readyAhead || r.expected && a.now.Sub(t.since) < agedAfter):
 		return false
 	case at.running || at.roamerAhead && t.held == nil:
 		at.ticketAhead = true
 		return false
 	}
-	return !slices.ContainsFunc(r.tickets, func(other *txn) bool { return other.handed == nil && a.inForce(other) })
+	return !slices.ContainsFunc(r.tickets, func(other *txn) bool { return other.handed == nil && a.inForce(other) }) &&
+		(len(r.chain) == 0 || a.mayShow(r.chain[len(r.chain)-1].txn))
 }
 
 // refusesLoan says whether a borrower had better lock its rows.
@@ -83,8 +96,12 @@ func (a *advance) lend(t *txn) (loans []Loan) {
 	for _, name := range t.Rows {
 		r := a.rows[name]
 		l := Loan{Idle: min(a.now.Sub(later(r.seen, a.roamed)), keptFor)}
+		if len(t.ahead) > 0 && a.stands(r) && r.legacy.at.After(t.queuedAt) {
+			l.Stored = r.legacy.value
+		}
 		if n := len(r.chain); n > 0 {
 			last := r.chain[n-1]
+			a.show(last.txn)
 			l, t.ahead, last.heirs = Loan{Value: last.value}, append(t.ahead, last.txn), append(last.heirs, t)
 		}
 		loans = append(loans, l)
@@ -93,10 +110,18 @@ func (a *advance) lend(t *txn) (loans []Loan) {
 	return loans
 }
 
+// stands says whether a row is still as its last borrower has left it.
+func (a *advance) stands(r *row) bool {
+	return r.known && r.state == free && r.version == r.legacy.version && r.legacy.at.After(later(a.roamed, a.reported)) && a.now.Sub(r.legacy.at) < ValueLife
+}
+
 // askAsBorrower is what a request does at once to a transaction's loans.
 func (q *Queue) askAsBorrower(now time.Time, t *txn) {
 	if t.Want != Commit {
 		t.leaveChains(false)
+	}
+	if t.Borrows && !t.borrows {
+		t.queuedAt = now
 	}
 	switch {
 	case t.Belied:
@@ -133,7 +158,7 @@ func (t *txn) leaveChains(committed bool) {
 	if !committed {
 		t.loseHeirs()
 	}
-	t.handed, t.heirs = nil, nil
+	t.handed, t.heirs, t.number = nil, nil, 0
 }
 
 func (t *txn) loseHeirs() {
@@ -189,22 +214,30 @@ func (b *Batch) Dependents(leaving []ID) (more []ID) {
 	if len(leaving) == 0 {
 		return nil
 	}
-	for _, id := range b.Members {
-		if slices.ContainsFunc(b.after[id], func(other ID) bool { return slices.Contains(leaving, other) || slices.Contains(more, other) }) {
-			more = append(more, id)
+	leaves := func(id ID) bool { return slices.Contains(leaving, id) || slices.Contains(more, id) }
+	for found := -1; found < len(more); {
+		found = len(more)
+		for _, id := range b.Members {
+			if !leaves(id) && slices.ContainsFunc(b.after[id], leaves) {
+				more = append(more, id)
+			}
 		}
 	}
 	return more
 }
 
 // noteChains comes as a batch starts.
-func (b *Batch) noteChains() {
+func (q *Queue) noteChains(b *Batch) {
+	b.after = map[ID][]ID{}
 	for _, t := range b.members {
+		q.trails(t, func(other *txn) bool {
+			if other.batch == b {
+				b.after[t.id] = append(b.after[t.id], other.id)
+			}
+			return false
+		})
 		for _, r := range t.rows {
 			if ahead := r.chainBefore(t); len(ahead) > 0 {
-				if b.after == nil {
-					b.after = map[ID][]ID{}
-				}
 				b.after[t.id] = append(b.after[t.id], ahead[len(ahead)-1].id)
 			}
 		}
@@ -216,13 +249,16 @@ func (q *Queue) settleLoans(now time.Time, t *txn, o *Outcome) {
 	switch {
 	case t.handed == nil:
 		for _, r := range t.rows {
-			r.blind--
+			r.blind, r.legacy = r.blind-1, legacy{}
 		}
 	case slices.Contains(o.Refused, t.id):
 		if slices.Contains(o.Belied, t.id) {
 			q.haltLoans(now, t)
 		}
 	case o.commits(t):
+		for i, r := range t.rows {
+			r.legacy = legacy{t.Values[i], o.Left[r.name], t.batch.turned}
+		}
 		t.leaveChains(!o.Doubt)
 	default: // the batches of those who follow it will fail too
 		t.batch.lane.draining = true
@@ -233,6 +269,7 @@ func (q *Queue) settleLoans(now time.Time, t *txn, o *Outcome) {
 func (q *Queue) haltLoans(now time.Time, t *txn) {
 	for _, r := range t.rows {
 		h := q.halts[r.table]
+		r.legacy = legacy{}
 		if now.Before(h.until) {
 			continue
 		}

@@ -34,7 +34,7 @@ import (
 // The bounds of waits. None of them is needed for a right answer.
 const (
 	ticketPatience = time.Second           // others wait this long for a ticket's client to commit, unless the stores are slow
-	morePatience   = 50 * time.Millisecond // and this long for it to name further rows
+	morePatience   = 50 * time.Millisecond // and this long for it to name each further row
 	holderPatience = 500 * time.Millisecond
 	// A wait here is no edge for a deadlock detector. So a transaction that others may be waiting for gives up.
 	latePatience    = time.Second
@@ -63,6 +63,8 @@ const (
 	slowStep  = 120 * time.Millisecond // maxDepth of these are about as long as a batch may stand idle in a store
 	minPace   = time.Millisecond
 	maxPace   = 80 * time.Millisecond
+	batchGap  = 8 * time.Millisecond // between those of patient members
+	company   = 32                   // members that need not wait for that, since they cost as much as a batch itself does
 )
 
 // ID names a transaction.
@@ -92,8 +94,11 @@ type Request struct {
 	Late bool     // it has written or locked rows in a store
 	// Reader says that it may hold any other lock there, as on a table that it has read, or an advisory one.
 	Reader bool
+	// Patient, of Ticket and Commit, says that it is in a crowd, and may wait a little for company.
+	Patient bool
 
 	Taken bool // of Free and of a borrower's Hold: it has just seen one of the rows locked
+	Try   int  // of Claim and of a borrower's Hold: if it is not 0, it does not wait, and Undo takes this number
 	Drops bool // of Claim: it gives the values up
 
 	Limit time.Duration // of Roam: after this long it is told the rows that it waits for, unless that is 0
@@ -103,13 +108,17 @@ type Request struct {
 
 	Last bool // of Hold: it is about to commit, and has all its ids; of Settle: it gives its rows back
 	Sole bool // of Hold: it takes no lock in the store, so nobody else may be granted the row
+	// Falters, of Hold, says that it expects to fail. It would give each row a version otherwise, and that passes the other tickets soon enough.
+	Falters bool
 	// Guest, of Hold, says that it expects to draw only from its Sequences, and to be done soon. Before any other draw it asks again.
 	Guest      bool
 	Unreported bool // of a guest's: it takes these further rows as any holder does
 	// Borrows, of a Sole one, says that it wants the rows on loan. Its Commit then has the Values that it leaves, by row.
 	Borrows bool
 	Values  []Value
-	Belied  bool // of a borrower's Settle: it has found a row otherwise than it was lent
+	Likely  []string // of its first Hold: the rows that it may want next
+	Heir    bool     // of its Commit: it has been lent a value that was undecided
+	Belied  bool     // of a borrower's Settle: it has found a row otherwise than it was lent
 	// Further, of Hold, says that it has locked or borrowed a hot row already. Another holder may be waiting for that in the store.
 	Further bool
 
@@ -126,6 +135,9 @@ type Request struct {
 	Lane     string // of Commit: its decider
 	Ticketed bool   // of Commit and Hold: it relies on a ticket
 	Again    bool   // of Commit: an earlier attempt may still hold locks
+	// Fires, of Commit, has the sequences that its triggers draw from in its batch, and FiresAhead those of them that they do before its turn.
+	Fires, FiresAhead []string
+
 	// Of Commit: no batch has one member that Does what another Shuns.
 	Does, Shuns []string
 
@@ -147,7 +159,7 @@ const (
 	Withdrawn         // by End
 )
 
-// Action is something for the queue's owner to do. It is one of Answer, Scout, Start and Turn.
+// Action is something for the queue's owner to do. It is one of Answer, Scout, Start, Turn and Repaid.
 type Action any
 
 // Answer ends a request. A Commit that gets into a batch has its answer from there.
@@ -168,8 +180,9 @@ type Answer struct {
 
 // Scout asks for a look at rows, to be reported to Seen.
 type Scout struct {
-	Rows   []string
-	Traces []Trace // the last of each
+	Rows    []string
+	Traces  []Trace // the last of each
+	Patient bool    // all who wait for it are
 }
 
 // troubled is the cell of the members that have met a lock, or may meet one of their own.
@@ -193,8 +206,11 @@ type txn struct {
 	spent     time.Duration // before that
 	grants    uint64        // as in Queue, at that time
 	crowded   bool          // a crowd of its kind has been waiting since
+	keptOut   time.Time     // when one client was last found to keep a row of its for long
 
 	loan
+	showing
+	trial
 	guest
 	ticket   *ticket
 	batch    *Batch
@@ -211,6 +227,12 @@ type Queue struct {
 	Fits func(leader, other ID) bool
 	// TableOf names a row's table, as Roam does.
 	TableOf func(row string) string
+	// Licensed says whether a member may be shown. Wanted says that a borrower waits for that.
+	Licensed func(member ID, wanted bool) bool
+
+	shown      []*txn // in that order
+	shownCount uint64
+	waits      []wait
 
 	txns     map[ID]*txn
 	line     []*txn // those that want or have anything, in order of arrival
@@ -240,7 +262,8 @@ type Queue struct {
 func New() *Queue {
 	return &Queue{
 		Fits: func(ID, ID) bool { return true }, TableOf: func(string) string { return "" },
-		txns: map[ID]*txn{}, rows: map[string]*row{}, lanes: map[string]*lane{},
+		Licensed: func(ID, bool) bool { return true },
+		txns:     map[ID]*txn{}, rows: map[string]*row{}, lanes: map[string]*lane{},
 		halts: map[string]halt{}, tardy: map[uint32]tardiness{}, claims: map[string]ID{}, released: [2]map[string]bool{{}, {}},
 	}
 }
@@ -251,7 +274,7 @@ func (q *Queue) Ask(now time.Time, id ID, r Request) {
 	if r.Want != Hold || !t.near || t.held != nil {
 		t.began, t.spent, t.grants, t.crowded = now, min(r.Spent, mostSpent), q.grants, false
 	}
-	t.Request, t.since, t.rows, t.waited = r, now, nil, false
+	t.Request, t.since, t.rows, t.waited, t.trial = r, now, nil, false, trial{}
 	if t.ticket != nil {
 		q.noteRequest(t.ticket, &r)
 	}
@@ -262,6 +285,9 @@ func (q *Queue) Ask(now time.Time, id ID, r Request) {
 		if at := q.row(now, name); !slices.Contains(t.rows, at) {
 			t.rows = append(t.rows, at)
 		}
+	}
+	if r.Want == Commit && t.handed == nil {
+		t.trails = q.shownCount
 	}
 	q.askAsBorrower(now, t)
 	q.askAsGuest(now, t)
@@ -274,6 +300,8 @@ func (q *Queue) Ask(now time.Time, id ID, r Request) {
 		t.cell = troubled
 	}
 	switch k := t.ticket; {
+	case r.Heir && t.handed == nil: // by another queue, which alone could say whether anyone has missed that value since
+		q.answer(t, Passed)
 	case r.Ticketed && (k == nil || r.Want == Commit && r.IDs && k.first != 0): // hidden ids would have no place in its order
 		q.answer(t, Passed)
 	case !r.Ticketed && !r.Sole && r.Want != Free && r.Want != Settle: // it has locked the ticket's rows, or never heard of it
@@ -319,6 +347,17 @@ func (q *Queue) End(now time.Time, id ID) {
 		q.released[0][name] = true
 	}
 	t.ahead = nil
+}
+
+// EndButForClaims leaves those to a later End.
+func (q *Queue) EndButForClaims(now time.Time, id ID) {
+	var claims []string
+	if t := q.txns[id]; t != nil && t.batch == nil {
+		claims, t.claims = t.claims, nil
+	}
+	if q.End(now, id); claims != nil {
+		q.enter(id).claims = claims
+	}
 }
 
 // release takes back the rows that a transaction has been granted.

@@ -47,12 +47,14 @@ type row struct {
 	relayed  time.Time // when a holder last left it to another
 	slow     bool      // since one left it to a second, each holder has kept it for longer than briefHold
 
-	pioneer *txn // the last to have drawn here
-	holders []*txn
-	chain   []link
-	blind   int      // members of its batches that are not in the chain
-	tickets []*txn   // by their places
-	batches []*Batch // that have yet to release it, in order
+	pioneer     *txn // the last to have drawn here
+	holders     []*txn
+	lockedLater bool // its last holder was granted it along with another row, which it locks first
+	chain       []link
+	legacy      legacy
+	blind       int      // members of its batches that are not in the chain
+	tickets     []*txn   // by their places
+	batches     []*Batch // that have yet to release it, in order
 
 	pass // what the present Advance has met so far
 }
@@ -197,17 +199,28 @@ func (q *Queue) sweep(now time.Time) {
 	q.swept, q.released = now, [2]map[string]bool{{}, q.released[0]}
 	maps.DeleteFunc(q.halts, func(_ string, h halt) bool { return now.Sub(h.until) > longestHalt })
 	maps.DeleteFunc(q.tardy, func(_ uint32, run tardiness) bool { return now.Sub(run.last) > 10*tardyFor })
+	q.forget(func(r *row) bool { return now.Sub(r.seen) > keptFor })
+	for _, r := range q.rows {
+		r.strikes /= 2
+	}
+}
+
+// Departed says that a table is in another store now. If it came back, each row that was remembered would spoil a batch with its old version.
+func (q *Queue) Departed(table string) {
+	q.forget(func(r *row) bool { return r.table == table })
+}
+
+// forget drops the rows that match, unless someone wants them.
+func (q *Queue) forget(matches func(*row) bool) {
 	wanted := map[*row]bool{}
 	for _, t := range q.line {
 		for _, r := range t.rows {
-			wanted[r] = true
+			wanted[r] = wanted[r] || !t.ended || t.batch != nil
 		}
 	}
 	for name, r := range q.rows {
-		if !wanted[r] && now.Sub(r.seen) > keptFor && len(r.holders)+len(r.tickets)+len(r.batches) == 0 && r.state != scouting {
+		if !wanted[r] && matches(r) && len(r.holders)+len(r.tickets)+len(r.batches) == 0 && r.state != scouting {
 			delete(q.rows, name)
-		} else {
-			r.strikes /= 2
 		}
 	}
 }

@@ -86,3 +86,15 @@ func TestAmendmentsBesideASale(t *testing.T) {
 		assert.LessOrEqual(t, longest, 70*time.Millisecond, kind)
 	}
 }
+
+// TestAmendmentsOutnumberTheGaps has more of them come for the hottest row than there are batches.
+func TestAmendmentsOutnumberTheGaps(t *testing.T) {
+	t.Parallel()
+	rates := map[string]int{"order": 650, "orm": 350, "amendment": 110}
+	s := simulate(*firstSeed, scenario{rates: rates, slowness: 6, duration: 6 * time.Second})
+	require.Empty(t, s.faults)
+	for kind := range rates {
+		refused, _ := s.tally(kind)
+		assert.Zero(t, refused, kind)
+	}
+}

@@ -21,6 +21,10 @@ type sim struct {
 	careful    int
 	batons     []bool // whether each is held
 	belied     int    // borrowers that a batch has refused for a value
+	sights     []sight
+	repaid     uint64
+
+	licence, held int // that the store has, and that the queue believes in
 }
 
 type call struct {
@@ -66,7 +70,10 @@ func (s *sim) advance() {
 			s.spawn(func(scout *actor) { s.scout(scout, a.Rows) })
 		case Start:
 			s.start(a.Batch)
+		case Repaid:
+			s.repaid = a.Number
 		case Turn:
+			s.runs[a.Batch].licence = s.held
 			s.runs[a.Batch].turn = a
 			s.after(0, s.runs[a.Batch].resume)
 		}
@@ -127,7 +134,10 @@ type run struct {
 	rows    []string
 	hidden  map[ID][]givenID
 	turn    Turn
+	licence int
 	outcome Outcome
+	ahead   []*run
+	fired   bool
 }
 
 func (s *sim) start(b *Batch) {
@@ -137,12 +147,18 @@ func (s *sim) start(b *Batch) {
 		r.members = append(r.members, s.calls[id].client)
 		r.rows = union(r.rows, s.calls[id].client.rows)
 	}
+	for _, other := range s.runs {
+		if meet(other.firesUnder(), r.firesUnder()) {
+			r.ahead = append(r.ahead, other)
+		}
+	}
 	if s.runs[b] = r; !b.Careful {
 		r.drawHidden()
 	}
 	s.spawn(func(a *actor) {
 		r.actor = a
 		r.attempt()
+		r.fired = true
 		r.unlock(r.rows)
 		r.sleep(s.hop())
 		s.post(r.report)
@@ -156,6 +172,33 @@ func (r *run) drawHidden() {
 			r.hidden[c.id] = append(r.hidden[c.id], id)
 		}
 	}
+}
+
+func (r *run) firesUnder() (rows []string) {
+	for _, c := range r.members {
+		if c.fires != nil {
+			rows = union(rows, c.rows)
+		}
+	}
+	return rows
+}
+
+func (r *run) fireAhead() {
+	if slices.ContainsFunc(r.members, func(c *client) bool { return c.fires != nil && c.firesAhead == nil }) { // it locks rows in that store
+		return
+	}
+	if r.firesUnder() != nil {
+		r.sleep(r.sim.hop())
+	}
+	for r.sim.planted != "triggers wait for no earlier batch" && slices.ContainsFunc(r.ahead, func(other *run) bool { return !other.fired }) {
+		r.sleep(poll)
+	}
+	for _, c := range r.members {
+		if c.firesAhead != nil {
+			r.hidden[c.id] = append(r.hidden[c.id], givenID{1, r.nextval(1), len(c.rows)})
+		}
+	}
+	r.fired = true
 }
 
 func (r *run) awaitTurn() bool {
@@ -185,6 +228,7 @@ func (r *run) attempt() {
 	if s.planted == "a read is confirmed before the lock" && !r.confirmReads() {
 		return
 	}
+	r.fireAhead()
 	r.sleep(s.takes(3 * time.Millisecond))
 	if len(r.members) == 0 || s.chance(s.failures) && r.fail() || !r.batch.Careful && !r.awaitTurn() || !r.lockRows() || !r.checkValues() {
 		return
@@ -196,6 +240,15 @@ func (r *run) attempt() {
 	if s.chance(s.failures) && r.fail() {
 		return
 	}
+	r.decide()
+}
+
+func (r *run) decide() {
+	s, o := r.sim, &r.outcome
+	if r.turn.Licensed && r.licence != s.licence && s.planted != "a batch checks no licence" {
+		s.post(s.noticeRevocation)
+		return
+	}
 	o.Decided, o.Doubt = true, s.chance(s.failures)
 	if o.Doubt && s.chance(50) {
 		return
@@ -203,12 +256,18 @@ func (r *run) attempt() {
 	s.xids++
 	for _, c := range r.members {
 		c.ids = append(c.ids, r.hidden[c.id]...)
+		if c.fires != nil && !r.fired {
+			c.give(1, s.nextval(1))
+		}
 		r.commit(&c.history, s.xids)
 		for _, name := range c.rows {
 			if !o.Doubt {
 				o.Left[name] = s.xids
 			}
 		}
+	}
+	for _, c := range r.members {
+		s.miss(c.follows)
 	}
 }
 
@@ -242,13 +301,14 @@ func (r *run) lockRows() bool {
 }
 
 func (r *run) leaveOut(picked func(*client) bool) {
-	r.members = slices.DeleteFunc(r.members, func(c *client) bool {
-		out := picked(c) || slices.Contains(r.batch.Dependents(r.outcome.Spared), c.id)
-		if out {
-			r.outcome.Spared = append(r.outcome.Spared, c.id)
+	o := &r.outcome
+	for _, c := range r.members {
+		if picked(c) {
+			o.Spared = append(o.Spared, c.id)
 		}
-		return out
-	})
+	}
+	o.Spared = append(o.Spared, r.batch.Dependents(o.Spared)...)
+	r.members = slices.DeleteFunc(r.members, func(c *client) bool { return slices.Contains(o.Spared, c.id) })
 }
 
 func (r *run) fail() bool {

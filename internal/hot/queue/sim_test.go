@@ -80,7 +80,7 @@ func randomScenario(seed uint64) scenario {
 		switch kind := names[r.IntN(len(names))]; kind {
 		case "sleeper", "squatter", "laggard":
 			sc.once = kind
-		case "foreigner", "locker":
+		case "foreigner", "locker", "revoker":
 			sc.rates[kind] = some(4, 10, 60)
 		default:
 			sc.rates[kind] = some(20, 60, 200)
@@ -124,7 +124,10 @@ func TestNarrowRaces(t *testing.T) {
 		"rival locker locker", "basket foreigner foreigner", "last rival foreigner", "turner holder", "greedy shown", "rival shown",
 		"hasty hidden", "hasty rival shown", "hasty last turner", "hasty sole holder",
 		"borrower hidden blind", "borrower quitter foreigner", "borrower peeker holder", "teller shown borrower", "borrower restock locker", "teller peeker turner",
+		"borrower borrower watcher blind", "borrower peeker quitter revoker watcher", "teller borrower shown revoker",
 		"branch shown hidden", "branches basket", "mixed branches", "stray branch shown", "branch holder last", "reader writer editor",
+		"falterer shown hidden", "falterer last basket", "falterer branch guest", "falterer teller",
+		"outbox outbox guest", "outbox ledger", "outbox hidden shown", "ledger hidden shown", "outbox ledger branch", "outbox last holder", "outbox locker foreigner", "outbox teller fickle",
 		"guest shown foreigner", "guest fickle basket hidden", "guest holder rival", "guest last borrower",
 		"basket hidden foreigner foreigner foreigner foreigner foreigner foreigner",
 	} {
@@ -137,12 +140,22 @@ func TestNarrowRaces(t *testing.T) {
 	}
 }
 
+// These seeds end a licence between a batch's turn and the Advance that hands that out.
+func TestTurnOutlivesItsLicence(t *testing.T) {
+	t.Parallel()
+	require.Empty(t, simulate(527, crowded("borrower peeker quitter revoker watcher")).faults)
+	require.Empty(t, simulate(1227, crowded("teller borrower shown revoker")).faults)
+}
+
 func TestPlantedFaultsAreFound(t *testing.T) {
 	t.Parallel()
 	for planted, c := range map[string]struct{ kinds, fault string }{
 		"a batch checks no value":                 {"borrower foreigner", "a false value"},
 		"a holder checks no value":                {"peeker foreigner", "a false value"},
 		"a borrower leaves at once":               {"borrower quitter", "a false value"},
+		"a statement waits for nothing":           {"borrower watcher", "a missed order"},
+		"a batch checks no licence":               {"borrower revoker", "a missed order"},
+		"a holder asks nothing of its lenders":    {"borrower peeker revoker", "a missed order"},
 		"a batch checks no version":               {"shown foreigner", "ids out of order"},
 		"a batch goes without its turn":           {"hidden shown", "ids out of order"},
 		"a sequence is drawn from out of turn":    {"shown shown shown", "ids out of order"},
@@ -153,6 +166,9 @@ func TestPlantedFaultsAreFound(t *testing.T) {
 		"a statement waits for no baton":          {"branch branch", "ids out of order"},
 		"a read is confirmed before the lock":     {"reader writer", "a stale read"},
 		"a reader shares a writer's batch":        {"reader writer", "a stale read"},
+		"triggers wait for no earlier batch":      {"outbox outbox", "ids out of order"},
+		"the queue hears of no trigger":           {"ledger shown", "ids out of order"},
+		"one that falters only locks":             {"falterer shown", "ids out of order"},
 		"a locker tells nobody":                   {"rival locker", "ids out of order"},
 		"a locker waits for no batch":             {"hidden locker", "ids out of order"},
 		"a guest hides the version that it found": {"guest shown foreigner", "ids out of order"},
@@ -181,10 +197,11 @@ func TestProgress(t *testing.T) {
 		longest time.Duration
 	}{
 		{"members of every ordinary kind", rates{"blind": 300, "hidden": 300, "shown": 300, "early": 300, "claimer": 100, "timid": 100}, 3, "", 0, 100 * ms},
-		{"borrowers of every kind", rates{"borrower": 500, "teller": 50, "quitter": 50, "peeker": 20}, 8, "", 0, 300 * ms},
+		{"borrowers of every kind", rates{"borrower": 500, "teller": 50, "quitter": 50, "peeker": 20, "watcher": 200}, 8, "", 0, 300 * ms},
 		{"borrowers among members and holders", rates{"borrower": 60, "blind": 300, "hidden": 300, "shown": 100, "holder": 20, "restock": 5}, 4, "", 0, 300 * ms},
 		{"more borrowers than holders could be", rates{"borrower": 450}, 1, "", 0, 300 * ms},
 		{"branches among members", rates{"branch": 300, "branches": 200, "shown": 200, "hidden": 200, "reader": 200}, 4, "", 0, 100 * ms},
+		{"triggers that draw", rates{"outbox": 1000, "blind": 200, "holder": 20}, 4, "", 0, 300 * ms},
 		{"baskets with branches", rates{"mixed": 600}, 8, "", 1, 100 * ms},
 		{"baskets", rates{"basket": 1000}, 8, "", 1, 100 * ms},
 		{"holders among members", rates{"hidden": 1000, "shown": 1000, "holder": 40, "sole": 10}, 1, "", 0, 300 * ms},

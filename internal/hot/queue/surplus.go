@@ -44,9 +44,14 @@ func (a *advance) isSurplus(t *txn) bool {
 	return true
 }
 
+// trailsSale is false while the line behind one slow client clears, which looks like a sale for a moment.
 func (a *advance) trailsSale(t *txn) bool {
+	if slices.ContainsFunc(t.rows, func(r *row) bool { return r.heldLong(t, a.now) }) {
+		t.keptOut = a.now
+	}
 	waited, served := a.now.Sub(t.began), t.rows[0].served
-	return waited >= backlogPatience && served.holders-t.before.holders >= backlogAt && float64(served.members-t.before.members) > saleRate*waited.Seconds()
+	return waited >= backlogPatience && a.now.Sub(t.keptOut) > shortLine &&
+		served.holders-t.before.holders >= backlogAt && float64(served.members-t.before.members) > saleRate*waited.Seconds()
 }
 
 // trailsCrowd is false behind one slow client, which is no overload. It is also false for a statement that few run, such

@@ -255,7 +255,7 @@ func (a *advance) followsTicket(t *txn) bool {
 
 // inOrder is false if a member is to wait for a ticket or a chain after all, because that one's batch has failed.
 func (q *Queue) inOrder(t *txn, now time.Time) bool {
-	if t.lost || t.follows(func(l link) bool { return l.batch != t.batch }) {
+	if t.lost || t.follows(func(l link) bool { return l.batch != t.batch }) || q.trails(t, func(other *txn) bool { return other.batch != t.batch }) {
 		return false
 	}
 	return t.handed != nil || !slices.ContainsFunc(t.rows, func(r *row) bool {
@@ -276,6 +276,7 @@ func (t *txn) turn() bool {
 		}
 		k.turned = true
 	}
+	t.passOutdrawn()
 	for _, r := range t.rows {
 		r.drawn = max(r.drawn, last)
 		for _, other := range r.before(last) {

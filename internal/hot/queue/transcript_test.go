@@ -15,7 +15,7 @@ import (
 
 // TestTranscripts plays the stories in testdata. Each command is followed by all that the queue then does.
 //
-//	ticket|hold|commit|claim|free|approach NAME [rows=(..)] [leaves=N] [ids more late reader last sole ticketed further]
+//	ticket|hold|commit|claim|free|approach NAME [rows=(..)] [leaves=N] [ids more late reader last sole ticketed further patient]
 //	roam NAME      all rows are of one table
 //	end NAME
 //	run N          batch N asks for its turn, and when it has that, commits if the store lets it
@@ -117,7 +117,7 @@ func (s *story) ask(t *testing.T, d *datadriven.TestData, id queue.ID) {
 	}
 	r := queue.Request{
 		Want: wants[d.Cmd], Rows: list("rows"), IDs: d.HasArg("ids"), More: d.HasArg("more"), Pioneer: d.HasArg("pioneer"),
-		Late: d.HasArg("late"), Reader: d.HasArg("reader"), Last: d.HasArg("last"), Sole: d.HasArg("sole"), Further: d.HasArg("further"), Ticketed: d.HasArg("ticketed"),
+		Late: d.HasArg("late"), Reader: d.HasArg("reader"), Last: d.HasArg("last"), Sole: d.HasArg("sole"), Further: d.HasArg("further"), Ticketed: d.HasArg("ticketed"), Patient: d.HasArg("patient"),
 	}
 	if r.Want == queue.Roam {
 		r.Rows = []string{""}

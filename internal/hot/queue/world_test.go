@@ -166,6 +166,7 @@ type history struct {
 	read   []int          // the versions in which it has seen the table, under its rows
 	writes bool           // it changes the table
 	saw    map[string]int // the values in which it has found rows that it has not locked
+	missed bool           // someone who came later has found one of those untrue
 }
 
 // next returns the value that the history's update gives a row.
@@ -184,6 +185,7 @@ func (h *history) give(sequence, value int) {
 
 // commit makes a history visible. Version is that of its rows, or 0 if it has only locked them.
 func (w *world) commit(h *history, version uint32) {
+	w.require(!h.missed, "a missed order: %s has committed after it was shown one", h.name)
 	if h.writes {
 		w.table++
 	}

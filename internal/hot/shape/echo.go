@@ -38,9 +38,10 @@ type cell struct {
 // Echo returns nil if each execution of the insert needs a rehearsal of its own.
 func (s *Statement) Echo(in *Insertion, paramOIDs []uint32) *Echo {
 	t, w := in.Table, newWriter(s, in.Table, paramOIDs)
-	if in.Returns > 0 || in.Skips || !in.Timed || len(w.stamps(catalog.Insert, nil)) > 0 ||
+	stamped, _ := w.findStamps(catalog.Insert, nil)
+	if slices.Contains(in.returned, -1) || in.Skips || !in.Timed || stamped != nil || in.Spec.OnInsert != nil || in.UsesConnection() ||
 		slices.ContainsFunc(t.Columns, func(c *Column) bool { return c.Generated }) ||
-		slices.ContainsFunc(in.Slots, func(slot Slot) bool { return !slot.Hidden }) {
+		slices.ContainsFunc(in.Slots, func(slot Slot) bool { return !slot.Hidden && !slot.shown }) {
 		return nil
 	}
 	e := &Echo{in: in, bounds: slices.Repeat([][2]int64{{math.MinInt64, math.MaxInt64}}, len(t.Columns))}
@@ -190,6 +191,9 @@ func (e *Echo) Rows(model []Row, modelQuery, q *wire.Query, now []byte, ids []in
 	}
 	for n := range rows {
 		row := &rows[n]
+		if e.in.Returns > 0 && !e.answer(row, &model[n], modelQuery, q) {
+			return nil
+		}
 		for _, u := range e.in.uniques {
 			index := t.Uniques[slices.IndexFunc(t.Uniques, func(other Unique) bool { return other.Name == u.name })]
 			if index.NullsEqual || !slices.ContainsFunc(u.columns, func(i int) bool { return row.Values[i] == nil }) {
@@ -203,6 +207,35 @@ func (e *Echo) Rows(model []Row, modelQuery, q *wire.Query, now []byte, ids []in
 		}
 	}
 	return rows
+}
+
+// answer gives a row its RETURNING list, and says whether it could. Its ids must lie in the space that the model has found above its own.
+func (e *Echo) answer(row, model *Row, modelQuery, q *wire.Query) bool {
+	t := e.in.Table
+	for i, column := range e.in.spaced {
+		number := func(value []byte) int64 {
+			text, _ := Text(t.Columns[column].BaseOID, value)
+			n, _ := strconv.ParseInt(text, 10, 64)
+			return n
+		}
+		if id := number(row.Values[column]); id <= number(model.Values[column]) || model.nextUsed[i] != nil && id >= number(model.nextUsed[i]) {
+			return false
+		}
+	}
+	for i, column := range e.in.returned {
+		value := row.Values[column]
+		text, spelt := Text(t.Columns[column].BaseOID, value)
+		switch {
+		case bytes.Equal(value, model.Values[column]):
+			value = model.Returning[i]
+		case !spelt:
+			return false
+		case len(q.ResultFormats) == 0 || q.ResultFormats[min(i, len(q.ResultFormats)-1)] == pgtype.TextFormatCode:
+			value = []byte(text)
+		}
+		row.Returning = append(row.Returning, value)
+	}
+	return slices.Equal(q.ResultFormats, modelQuery.ResultFormats)
 }
 
 // Apart says whether two rows are sure to differ in one of these columns. Values of some types are equal in several spellings.

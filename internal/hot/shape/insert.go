@@ -19,19 +19,27 @@ const maxRows = 64
 // Insertion is the rehearsal of an insert. It returns a row for each of the statement's.
 type Insertion struct {
 	Query
+	Calling
+	Triggered
 	Table *Table
 	Spec  *Spec
 	Slots []Slot
 	Skips bool // it leaves out a duplicate
+
+	Visible bool // no policy hides its rows from its transaction
 	// Timed is whether the time goes nowhere but into columns as it is, so that another time can still take its place.
 	Timed   bool
 	Width   int // how many columns it returns
 	Returns int // how many of the last ones are the statement's RETURNING list
 
-	timed   [][2]int // the rows and columns that take the time
-	uniques []uniqueProbe
-	local   []bool  // by Reference: whether the rehearsal looks for the parent
-	params  [][]int // by row and column: the parameter that it takes as it is, or -1
+	returned []int    // the columns of that list, with -1 for any other expression
+	spaced   []int    // the columns of shown ids that must be unused
+	timed    [][2]int // the rows and columns that take the time
+	inputs   int
+	uniques  []uniqueProbe
+	keyProbe string
+	local    []bool  // by Reference: whether the rehearsal looks for the parent
+	params   [][]int // by row and column: the parameter that it takes as it is, or -1
 }
 
 // Slot is a value that an insert draws from a sequence.
@@ -40,10 +48,13 @@ type Slot struct {
 	Row      int
 	Column   int  // that takes it as it is, or -1
 	Hidden   bool // nothing depends on its value before the row is stored
+
+	shown bool // nothing does but the RETURNING list
 }
 
 type uniqueProbe struct {
 	name    string
+	index   Unique
 	columns []int // those of its terms that are plain
 	spelt   bool  // all are, and equal values have the same bytes
 }
@@ -78,7 +89,10 @@ type Row struct {
 	Duplicate bool
 	Claims    []Claim
 	Parents   []Parent
+	Inputs    [][]byte // of its Firing
 	Returning [][]byte
+
+	nextUsed [][]byte // for each of the spaced columns, the next higher value that a stored row has
 }
 
 // Claim is a value of a unique key that the row takes.
@@ -97,9 +111,9 @@ type Parent struct {
 	Borrows   bool // if only with cleave's right
 }
 
-// RehearseInsert writes the rehearsal. Together says whether a table is in the same store.
-func (s *Statement) RehearseInsert(t *Table, paramOIDs []uint32, together func(*catalog.Relation) bool) (*Insertion, error) {
-	w, in := newWriter(s, t, paramOIDs), s.tree.GetInsertStmt()
+// RehearseInsert writes the rehearsal.
+func (s *Statement) RehearseInsert(t *Table, paramOIDs []uint32, store Source) (*Insertion, error) {
+	w, in := newPolicedWriter(s, t, paramOIDs), s.tree.GetInsertStmt()
 	if w.err != nil {
 		return nil, w.err
 	}
@@ -116,13 +130,22 @@ func (s *Statement) RehearseInsert(t *Table, paramOIDs []uint32, together func(*
 	w.block(len(lists) > maxRows, "it has too many rows")
 	w.block(in.GetOverride() == pg.OverridingKind_OVERRIDING_USER_VALUE, "it overrides its own values")
 	w.block(!w.hasArbiter(in.GetOnConflictClause().GetInfer()), "its ON CONFLICT names no plain unique key")
+	w.called = newCode(w)
 	var rows []string
 	random := slices.Repeat([]bool{true}, len(t.Columns))
 	for n, list := range lists[:min(len(lists), maxRows)] {
 		rows = append(rows, "SELECT "+w.selectList(w.insertedRow(r, n, list.GetList().GetItems(), random)))
 	}
 	source, stamped := "("+strings.Join(rows, " UNION ALL ")+" OFFSET 0) cleave_given", t.image()
-	w.stamp(stamped, w.stamps(catalog.Insert, nil), w.evaluateNow)
+	stamps, onlyStamps := w.findStamps(catalog.Insert, nil)
+	w.stamp(stamped, stamps, w.evaluateNow)
+	ts, carried := w.readTriggers(catalog.Insert, nil, store), ""
+	if from := w.letSet(ts, nil, r.withSomeIDs(), stamped); from != "" {
+		source, carried = source+from, ", cleave_set"
+		w.block(slices.ContainsFunc(slices.Concat(r.Slots, r.Cached), func(slot Slot) bool {
+			return slot.Column >= 0 && slices.Contains(ts.Touched, t.Columns[slot.Column].Number)
+		}), errTrigger)
+	}
 	w.generate(stamped)
 	derived := ""
 	for i, c := range t.Columns {
@@ -131,24 +154,35 @@ func (s *Statement) RehearseInsert(t *Table, paramOIDs []uint32, together func(*
 		}
 	}
 	if derived != "" {
-		source = fmt.Sprintf("(SELECT %s FROM %s OFFSET 0) cleave_stamped", w.selectList(stamped), source)
+		source = fmt.Sprintf("(SELECT %s FROM %s OFFSET 0) cleave_stamped", w.selectList(stamped)+carried, source)
 	}
-	uniques, parents := w.uniqueProbes(r, random), w.parentProbes(r, together)
-	returning := w.returning(aliasOf(in.GetRelation()))
-	dependent := derived + strings.Join(returning, "") + strings.Join(parents, "") + w.checks(func(int) bool { return false })
+	uniques, parents := w.uniqueProbes(r, random), w.parentProbes(r, store.Has)
+	r.writeKeyProbe()
+	returning, allowed := w.returning(aliasOf(in.GetRelation())), w.policiesOfInsert(r)
+	var inputs []string
+	if derived += allowed; !onlyStamps || t.RowSecurity {
+		var needs string
+		needs, inputs = w.fireOnRow(r, ts, nil, nil, r.withSomeIDs())
+		allowed += " AND " + needs
+	}
+	dependent, shown := derived+strings.Join(parents, "")+w.checks(func(int) bool { return false }), strings.Join(returning, "")
 	for i := range r.Slots {
 		slot := &r.Slots[i]
-		slot.Hidden = slot.Column >= 0 && random[slot.Column] && !strings.Contains(dependent, ColumnName(t.Columns[slot.Column].Number)) &&
+		slot.Hidden = slot.Column >= 0 && random[slot.Column] && !slices.Contains(ts.tested, slot.Column) &&
+			!strings.Contains(dependent, ColumnName(t.Columns[slot.Column].Number)) &&
 			slices.Contains(integers, t.Columns[slot.Column].BaseOID) && t.Columns[slot.Column].Type == t.Columns[slot.Column].Base &&
 			!slices.ContainsFunc(s.Table.ForeignKeys, func(k *catalog.ForeignKey) bool { return slices.Contains(t.indexes(k.ChildColumns), slot.Column) })
+		if slot.Hidden && strings.Contains(shown, ColumnName(t.Columns[slot.Column].Number)) {
+			slot.Hidden, slot.shown = false, true
+		}
 	}
 	r.Timed = w.timeUses == len(r.timed) && !slices.ContainsFunc(r.timed, func(at [2]int) bool {
-		return strings.Contains(dependent+strings.Join(uniques, ""), ColumnName(t.Columns[at[1]].Number))
+		return strings.Contains(dependent+shown+strings.Join(uniques, ""), ColumnName(t.Columns[at[1]].Number))
 	})
 	passes := w.checks(func(column int) bool {
 		return !slices.ContainsFunc(r.Slots, func(slot Slot) bool { return slot.Column == column && slot.Hidden })
 	})
-	fits := append([]string{mayWrite, t.opens("INSERT"), w.indexable(t.image())}, w.unusedIDs(r)...)
+	fits := append([]string{mayWrite, t.opens("INSERT"), w.indexable(t.image()), allowed}, slices.Concat(w.unusedIDs(r), w.hiddenKeys(r))...)
 	if s.Returns || in.GetOnConflictClause() != nil {
 		fits = append(fits, may("SELECT", t.Table))
 	}
@@ -157,10 +191,24 @@ func (s *Statement) RehearseInsert(t *Table, paramOIDs []uint32, together func(*
 			fits = append(fits, mayDraw(slot.Sequence))
 		}
 	}
-	list := slices.Concat(w.values(), []string{strings.Join(slices.Compact(fits), " AND "), passes}, uniques, parents, returning)
-	r.Returns, w.query.SQL = len(returning), fmt.Sprintf("SELECT %s FROM %s", strings.Join(list, ", "), source)
+	list := slices.Concat(w.values(), []string{strings.Join(slices.Compact(fits), " AND "), passes}, inputs, uniques, parents, w.spaces(r), returning)
+	r.Returns, w.query.SQL = len(returning), fmt.Sprintf("SELECT %s FROM %s", strings.Join(list, ", "), source+w.guardCalls(r))
+	for _, item := range returning {
+		r.returned = append(r.returned, slices.Index(t.image(), strings.Trim(item, "()")))
+	}
 	r.Query, r.Width = w.query, len(list)
 	return r, w.err
+}
+
+// withSomeIDs returns the new row, with a number in place of any id that is left to the batch.
+func (r *Insertion) withSomeIDs() image {
+	row := r.Table.image()
+	for _, slot := range r.Slots {
+		if slot.Column >= 0 && slices.Contains(integers, r.Table.Columns[slot.Column].BaseOID) {
+			row[slot.Column] = "coalesce(" + ColumnName(r.Table.Columns[slot.Column].Number) + ", '1')"
+		}
+	}
+	return row
 }
 
 // hasArbiter says whether the target of an ON CONFLICT clause is sure to name a unique index. Only the planner would object.
@@ -224,6 +272,10 @@ func (w *writer) insertedRow(r *Insertion, n int, items []*pg.Node, fresh []bool
 			if function == "nextval" {
 				slot.Column = i
 			}
+			if sequence.Cached { // on one PostgreSQL, too, its ids follow no order
+				r.Draws, r.Cached, fresh[i] = append(r.Draws, sequence), append(r.Cached, slot), false
+				return w.nextValue(sequence, c.Identity)
+			}
 			return w.drawInto(r, slot, c.Identity)
 		}
 		if c.Type == "timestamp with time zone" && (function == "now" || value.GetSqlvalueFunction().GetOp() == pg.SQLValueFunctionOp_SVFOP_CURRENT_TIMESTAMP) {
@@ -248,22 +300,25 @@ func mayDraw(sequence *catalog.Relation) string {
 // drawInto adds a slot, and returns the expression of its value.
 func (w *writer) drawInto(r *Insertion, slot Slot, identity bool) string {
 	sequence := slot.Sequence
-	w.block(sequence.Cached, "it draws from a sequence with a CACHE")
 	if r.Slots = append(r.Slots, slot); !slices.Contains(r.Spec.Sequences, sequence.Qualified) {
 		r.Spec.Sequences = append(r.Spec.Sequences, sequence.Qualified)
 	}
+	return fmt.Sprintf("CASE WHEN %s THEN %s ELSE %s END", w.need(Need{Kind: Draws}), w.nextValue(sequence, identity), w.need(Need{Kind: ID, Index: len(r.Slots) - 1}))
+}
+
+func (w *writer) nextValue(sequence *catalog.Relation, identity bool) string {
 	name := literal.Text(sequence.Qualified) + "::pg_catalog.regclass"
 	next := "pg_catalog.nextval(" + name + ")"
 	if identity { // which takes no privilege on the sequence
 		next = fmt.Sprintf("CASE WHEN pg_catalog.has_sequence_privilege(%s, 'USAGE') THEN %s ELSE cleave.draw(%s, %[1]s) END", name, next, w.need(Need{Kind: Token}))
 	}
-	return fmt.Sprintf("CASE WHEN %s THEN %s ELSE %s END", w.need(Need{Kind: Draws}), next, w.need(Need{Kind: ID, Index: len(r.Slots) - 1}))
+	return next
 }
 
 // uniqueProbes returns two columns for each unique index that the row could break: whether it does, and a hash of its key.
 func (w *writer) uniqueProbes(r *Insertion, fresh []bool) (list []string) {
 	for _, u := range w.table.Uniques {
-		probe := uniqueProbe{name: u.Name}
+		probe := uniqueProbe{name: u.Name, index: u}
 		var values, equal []string
 		applies := "true"
 		for n, term := range u.Terms {
@@ -285,7 +340,10 @@ func (w *writer) uniqueProbes(r *Insertion, fresh []bool) (list []string) {
 			applies, equal = applies+" AND "+w.stored(u.Predicate, w.columnsOf("")), append(equal, "("+u.Predicate+")")
 		}
 		probe.spelt = len(probe.columns) == len(u.Terms) && !u.NullsEqual && !slices.ContainsFunc(probe.columns, func(i int) bool { return family(w.table.Columns[i].BaseOID) == 0 })
-		r.uniques = append(r.uniques, probe)
+		if r.uniques = append(r.uniques, probe); w.table.RowSecurity { // see hiddenKeys
+			list = append(list, "false", fmt.Sprintf("CASE WHEN %s THEN true END", applies))
+			continue
+		}
 		list = append(list,
 			fmt.Sprintf("CASE WHEN %s THEN EXISTS (SELECT FROM %s WHERE %s OFFSET 0) END", applies, w.table.Table, strings.Join(equal, " AND ")),
 			fmt.Sprintf("CASE WHEN %s THEN pg_catalog.hash_record_extended(ROW(%s), 0) END", applies, strings.Join(values, ", ")))
@@ -303,19 +361,38 @@ func (w *writer) unusedIDs(r *Insertion) (terms []string) {
 			continue
 		}
 		c := w.table.Columns[slot.Column]
-		if !slices.Contains(integers, c.BaseOID) ||
-			!slices.ContainsFunc(w.table.Uniques, func(u Unique) bool { return u.Predicate == "" && slices.Equal(u.Terms, []string{c.Quoted}) }) {
+		if !w.table.isID(c) {
 			continue
 		}
 		term := fmt.Sprintf(`(SELECT cleave_first IS NOT NULL AND
 			(SELECT %[1]s FROM %[2]s WHERE %[1]s BETWEEN cleave_first AND coalesce(%[3]s, cleave_first + %[4]d) ORDER BY 1 LIMIT 1) IS NULL
 			FROM (SELECT coalesce(%[3]s, (SELECT cleave.last_drawn(%[5]s, %[6]s::pg_catalog.regclass)) + 1) AS cleave_first OFFSET 0) cleave_next)`,
 			c.Quoted, w.table.Table, ColumnName(c.Number), idWindow, w.need(Need{Kind: Token}), literal.Text(slot.Sequence.Qualified))
+		if w.table.RowSecurity {
+			term = w.unusedBehindPolicies(slot)
+		}
 		if !slices.Contains(terms, term) {
 			terms = append(terms, term)
 		}
 	}
 	return terms
+}
+
+func (t *Table) isID(c *Column) bool {
+	return slices.Contains(integers, c.BaseOID) &&
+		slices.ContainsFunc(t.Uniques, func(u Unique) bool { return u.Predicate == "" && slices.Equal(u.Terms, []string{c.Quoted}) })
+}
+
+// spaces returns a Row's nextUsed, if it has been given its ids.
+func (w *writer) spaces(r *Insertion) (list []string) {
+	for i, c := range w.table.Columns {
+		if w.table.isID(c) && !w.table.RowSecurity && slices.ContainsFunc(r.Slots, func(slot Slot) bool { return slot.shown && slot.Column == i }) {
+			r.spaced = append(r.spaced, i)
+			list = append(list, fmt.Sprintf("CASE WHEN NOT %[1]s THEN (SELECT %[2]s FROM %[3]s WHERE %[2]s > %[4]s ORDER BY 1 LIMIT 1) END",
+				w.need(Need{Kind: Draws}), c.Quoted, w.table.Table, ColumnName(c.Number)))
+		}
+	}
+	return list
 }
 
 // parentProbes returns two columns for each foreign key in the same store: whether the parent is there, and may be locked.
@@ -325,16 +402,17 @@ func (w *writer) parentProbes(r *Insertion, together func(*catalog.Relation) boo
 		var equal []string
 		for i, at := range w.table.indexes(key.ChildColumns) {
 			c, parent := w.table.Columns[at], key.ParentColumns[i]
-			w.block(family(c.BaseOID) == 0 || family(c.BaseOID) != family(baseOID(parent)) || c.Collation != "" || parent.Collation != "",
-				"a foreign key is not of whole numbers, uuids or texts")
+			alike := baseOID(key.ChildColumns[i]) == baseOID(parent) || family(c.BaseOID) != 0 && family(c.BaseOID) == family(baseOID(parent))
+			w.block(!alike || !c.hasKeyText() || c.Collation != "" || parent.Collation != "", "a foreign key is not of numbers, uuids, texts, dates or enums")
 			ref.ParentColumns, ref.Types = append(ref.ParentColumns, parent.Quoted), append(ref.Types, c.Base)
 			equal = append(equal, parent.Quoted+" = "+ColumnName(c.Number))
 		}
 		w.block(key.MatchFull && len(equal) > 1, "a foreign key is MATCH FULL")
-		// In another store the key's own functions look for it, and no policy applies to those.
-		w.block(key.Parent.RowSecurity && together(key.Parent) || key.Parent.Kind == catalog.Table && key.Parent.Children != nil, "a parent has row security or heirs")
+		w.block(key.Parent.Kind == catalog.Table && key.Parent.Children != nil, "a parent has heirs")
 		r.Spec.References, r.local = append(r.Spec.References, ref), append(r.local, together(key.Parent))
-		if together(key.Parent) {
+		if together(key.Parent) && key.Parent.RowSecurity { // it must be the transaction's own. In another store, no policy applies to the key's functions.
+			list = append(list, "false", "false")
+		} else if together(key.Parent) {
 			list = append(list, fmt.Sprintf("EXISTS (SELECT FROM %s WHERE %s OFFSET 0)", ref.Parent, strings.Join(equal, " AND ")),
 				fmt.Sprintf("pg_catalog.has_any_column_privilege(%s::pg_catalog.regclass, 'UPDATE')", literal.Text(ref.Parent)))
 		}
@@ -348,6 +426,7 @@ func (r *Insertion) Read(result wire.Result) []Row {
 	for n, fields := range result.Rows {
 		row, width := &rows[n], len(r.Table.Columns)
 		row.Values, row.Allowed, row.Passes, fields = fields[:width:width], IsTrue(fields[width]), IsTrue(fields[width+1]), fields[width+2:]
+		row.Inputs, fields = fields[:r.inputs], fields[r.inputs:]
 		for _, u := range r.uniques {
 			if row.Duplicate = row.Duplicate || IsTrue(fields[0]); fields[1] != nil {
 				row.Claims = append(row.Claims, u.claim(row.Values, fields[1]))
@@ -364,7 +443,7 @@ func (r *Insertion) Read(result wire.Result) []Row {
 				row.Parents = append(row.Parents, parent)
 			}
 		}
-		row.Returning = fields
+		row.nextUsed, row.Returning = fields[:len(r.spaced)], fields[len(r.spaced):]
 	}
 	return rows
 }
@@ -405,7 +484,7 @@ func (t *Table) Texts(row [][]byte, columns []*catalog.Column) []string {
 	for i, c := range columns {
 		at, ok := t.index(c.Name), false
 		if at >= 0 {
-			texts[i], ok = Text(t.Columns[at].BaseOID, row[at])
+			texts[i], ok = t.Columns[at].keyText(row[at])
 		}
 		if !ok {
 			return nil

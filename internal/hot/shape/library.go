@@ -38,7 +38,7 @@ type Library struct {
 	coordinators *rpc.Client
 	texts        *lru.Cache[Edition, []byte]
 	reading      singleflight.Group
-	turns        []chan struct{} // by store; see Consult
+	turns        store.ByStore[chan struct{}] // see Consult
 }
 
 // Edition names a table's definition.
@@ -58,9 +58,7 @@ type enquiry struct {
 func NewLibrary(stores *store.Set, b *barrier.Barrier, coordinators *rpc.Client) *Library {
 	l := &Library{stores: stores, barrier: b, coordinators: coordinators}
 	l.texts, _ = lru.New[Edition, []byte](libraryLimit)
-	for range stores.All() {
-		l.turns = append(l.turns, make(chan struct{}, 1))
-	}
+	l.turns.Init = func(_ *store.Store, turn *chan struct{}) { *turn = make(chan struct{}, 1) }
 	return l
 }
 
@@ -149,8 +147,8 @@ func (l *Library) read(want enquiry) (text []byte, _ error) {
 // a backend that is new to them takes ten times as long.
 func (l *Library) Consult(at *store.Store, query func(context.Context, *pgxpool.Conn) error) error {
 	select {
-	case l.turns[at.Index] <- struct{}{}:
-		defer func() { <-l.turns[at.Index] }()
+	case *l.turns.Of(at) <- struct{}{}:
+		defer func() { <-*l.turns.Of(at) }()
 	case <-time.After(readWait / 8):
 	}
 	ctx, cancel := context.WithTimeout(l.stores.Context(), readWait)

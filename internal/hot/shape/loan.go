@@ -81,6 +81,9 @@ func (s *Statement) Keyed() *Statement {
 
 // RehearseLoan writes the rehearsal of an Update, or of a Lock that is a query.
 func (s *Statement) RehearseLoan(t *Table, paramOIDs []uint32, source Source) (*Loan, error) {
+	if t.RowSecurity { // a batch compares a sight without its client's settings
+		return nil, errRowSecurity
+	}
 	l := &Loan{Table: t, picks: len(s.picks)}
 	if s.Kind != Update {
 		return l, l.write(s.lendToQuery(t, paramOIDs), source)
@@ -265,6 +268,11 @@ func (l *Loan) writeSights(w *writer, sight string) {
 // Knows is false if the statement reads a column that a trigger may have set.
 func (l *Loan) Knows(v Value) bool {
 	return !slices.ContainsFunc(l.read, func(c *Column) bool { _, touched := v[-c.Number]; return touched })
+}
+
+// HasTouched says whether a trigger may have set any column.
+func HasTouched(v Value) bool {
+	return slices.ContainsFunc(slices.Collect(maps.Keys(v)), func(number int) bool { return number < 0 })
 }
 
 // Supply returns a Lent or an Own need. It takes the values of the statement's rows, in the order of their names.

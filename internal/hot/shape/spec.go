@@ -6,6 +6,7 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+	"sync"
 
 	"github.com/jackc/pgx/v5/pgtype"
 
@@ -18,6 +19,7 @@ type Spec struct {
 	Columns    []string    // of an insert: those that its rows have, quoted
 	References []Reference // of an insert
 	Sequences  []string    // that an insert draws from
+	OnInsert   *Firing     // of an insert or an Amendment; nil if its rows can be copied
 	Update     *Change
 }
 
@@ -55,10 +57,13 @@ type Change struct {
 // Firing returns nil unless a batch must fire the statement's triggers.
 func (s *Spec) Firing() *Firing {
 	if s.Update == nil {
-		return nil
+		return s.OnInsert
 	}
 	return s.Update.Firing
 }
+
+// Policed is as in Firing.
+func (s *Spec) Policed() bool { return s.Firing() != nil && s.Firing().Policed }
 
 // Targets returns the tables that the statement writes.
 func (s *Spec) Targets() []Target {
@@ -201,6 +206,33 @@ func Text(oid uint32, value []byte) (string, bool) {
 		return map[bool]string{true: "t", false: "f"}[value[0] != 0], true
 	}
 	return "", false
+}
+
+// keyText is Text for the column of a foreign key. Any session reads the text as that value, but equal values may have other texts.
+func (c *Column) keyText(value []byte) (string, bool) {
+	switch {
+	case value == nil || family(c.BaseOID) != 0:
+		return Text(c.BaseOID, value)
+	case c.BaseOID == bpcharOID || c.Category == "E":
+		return string(value), true
+	case !c.hasKeyText():
+		return "", false
+	}
+	types := typeMaps.Get().(*pgtype.Map) //nolint:forcetypeassert // the pool holds nothing else
+	defer typeMaps.Put(types)
+	var held any = &pgtype.Numeric{}
+	if c.BaseOID == pgtype.DateOID {
+		held = &pgtype.Date{}
+	}
+	_ = types.Scan(c.BaseOID, pgtype.BinaryFormatCode, value, held) // PostgreSQL has made the value
+	text, err := types.Encode(c.BaseOID, pgtype.TextFormatCode, held, nil)
+	return string(text), err == nil
+}
+
+var typeMaps = sync.Pool{New: func() any { return pgtype.NewMap() }}
+
+func (c *Column) hasKeyText() bool {
+	return family(c.BaseOID) != 0 || c.BaseOID == bpcharOID || c.Category == "E" || c.BaseOID == pgtype.DateOID || c.BaseOID == pgtype.NumericOID
 }
 
 // Binary undoes Text for a type that has a family.

@@ -5,6 +5,7 @@ import (
 
 	"github.com/jackc/pgx/v5/pgtype"
 	pg "github.com/pganalyze/pg_query_go/v6"
+	"google.golang.org/protobuf/proto"
 
 	"cleave/internal/pg/wire"
 	"cleave/internal/sql/analyze"
@@ -20,6 +21,8 @@ const (
 	Update                 // of rows that a unique key picks
 	Lock                   // SELECT ... FOR UPDATE or DELETE of such rows
 	Read                   // a SELECT from tables and their joins
+	Draw                   // a SELECT of nextval alone; its Table is the sequence
+	Recall                 // a SELECT of currval or lastval alone
 )
 
 // Statement is what the catalog alone tells of a statement whose values are parameters.
@@ -61,11 +64,33 @@ func Recognize(sql string, plan *analyze.Plan, cat *catalog.Catalog) *Statement 
 	case query != nil && len(query.GetLockingClause()) == 0 && len(query.GetFromClause()) > 0:
 		s.Kind, s.Table = Read, nil
 		return s
+	case plan.LastValue && s.onlyCalls(query, "currval", "lastval"):
+		s.Kind, s.Table = Recall, nil
+		return s
+	case len(plan.Sequences) == 1 && len(query.GetTargetList()) == 1 && s.onlyCalls(query, "nextval"):
+		s.Kind, s.Table = Draw, plan.Sequences[0]
 	}
 	if s.Kind == 0 || s.Table == nil {
 		return nil
 	}
 	return s
+}
+
+// onlyCalls says whether a query is no more than a list of calls of these built-in functions, with constants.
+func (s *Statement) onlyCalls(query *pg.SelectStmt, names ...string) bool {
+	list := query.GetTargetList()
+	for _, item := range list {
+		call := item.GetResTarget().GetVal().GetFuncCall()
+		schema, name := analyze.SplitName(call.GetFuncname())
+		if !slices.Contains(names, name) || slices.ContainsFunc(call.GetArgs(), func(n *pg.Node) bool {
+			_, ok := stringConstant(n)
+			return !ok
+		}) ||
+			slices.ContainsFunc(s.catalog.Functions(s.plan.Path, schema, name), func(f *catalog.Function) bool { return !f.Builtin }) {
+			return false
+		}
+	}
+	return proto.Equal(query, &pg.SelectStmt{TargetList: list, Op: pg.SetOperation_SETOP_NONE, LimitOption: pg.LimitOption_LIMIT_OPTION_DEFAULT})
 }
 
 func listsValues(in *pg.InsertStmt) bool {
@@ -185,6 +210,13 @@ func zip(lists [][]int) (rows [][]int) {
 		rows = append(rows, row)
 	}
 	return rows
+}
+
+// Arbitrates says whether an insert's ON CONFLICT clause is sure to cover a key.
+func (s *Statement) Arbitrates(key *catalog.UniqueKey) bool {
+	target := s.tree.GetInsertStmt().GetOnConflictClause().GetInfer()
+	return target == nil || target.GetConname() == key.Name ||
+		slices.EqualFunc(target.GetIndexElems(), key.Columns, func(n *pg.Node, c *catalog.Column) bool { return n.GetIndexElem().GetName() == c.Name })
 }
 
 // RowCount is how many rows an insert has.

@@ -16,6 +16,7 @@ import (
 
 	pg "github.com/pganalyze/pg_query_go/v6"
 
+	"cleave/internal/pg/literal"
 	"cleave/internal/pg/sqlstate"
 	"cleave/internal/sql/analyze"
 	"cleave/internal/sql/catalog"
@@ -32,16 +33,20 @@ func (o Obstacle) Error() string { return string(o) }
 // Table is a table as one store defines it.
 type Table struct {
 	Target
-	Present  Target // whose digest leaves out any columns that are added later
-	Relation *catalog.Relation
-	Obstacle Obstacle
-	Files    string      // that hold its rows. TRUNCATE and VACUUM FULL change them, and no catalog tells of that.
-	Stale    atomic.Bool // a rehearsal has found other files
-	Columns  []*Column
-	Checks   []string
-	Uniques  []Unique
-	Indexes  []Index
-	Triggers []Trigger
+	Present     Target // whose digest leaves out any columns that are added later
+	Relation    *catalog.Relation
+	Obstacle    Obstacle
+	Files       string      // that hold its rows. TRUNCATE and VACUUM FULL change them, and no catalog tells of that.
+	Stale       atomic.Bool // a rehearsal has found other files
+	Columns     []*Column
+	Checks      []string
+	Uniques     []Unique
+	Indexes     []Index
+	Triggers    []Trigger
+	Published   bool // a feed expects an event for each update, so none may be summed with another or folded into an insert
+	RowSecurity bool
+	Policies    []Policy
+
 	// PlainParents are the tables that it refers to and that run none of the application's code.
 	PlainParents []string
 }
@@ -92,7 +97,7 @@ func decodeTable(text []byte, rel *catalog.Relation, store string) (*Table, erro
 	if !slices.EqualFunc(t.Columns, rel.Columns, func(a *Column, b *catalog.Column) bool { return a.Name == b.Name }) {
 		t.Obstacle = "its table is being changed"
 	}
-	if rel.Drift != nil && (rel.Drift.Columns != nil || rel.Drift.Rows || rel.Drift.Code) {
+	if rel.Drift != nil && (rel.Drift.Columns != nil || rel.Drift.Rows || rel.Drift.Code) || !t.hasRowKey() {
 		t.Obstacle = "its table was changed on a direct connection"
 	}
 	if t.Obstacle == "" && bytes.Contains(text, []byte("'::money")) {
@@ -101,8 +106,25 @@ func decodeTable(text []byte, rel *catalog.Relation, store string) (*Table, erro
 	return t, nil
 }
 
+// hasRowKey says whether the store still enforces RowKey, if there is one.
+func (t *Table) hasRowKey() bool {
+	key := RowKey(t.Relation)
+	return key == nil || slices.ContainsFunc(t.Uniques, func(u Unique) bool {
+		return u.Predicate == "" && slices.EqualFunc(u.Terms, key, func(term string, c *catalog.Column) bool {
+			i := t.index(c.Name)
+			return i >= 0 && t.Columns[i].Quoted == term
+		})
+	})
+}
+
 // IsOutdated says whether a rehearsal has failed because its table has other files than its definition.
 func IsOutdated(err error) bool { return sqlstate.Of(err) == "CL031" }
+
+// publishedAlike returns a condition that fails in that way unless Published is still right. It costs only its planning.
+func (t *Table) publishedAlike() string {
+	return fmt.Sprintf("CASE WHEN cleave.planned_as_published(%[1]s::pg_catalog.regclass) IS %[2]t THEN true ELSE cleave.open_table(%[1]s::pg_catalog.regclass, '') END",
+		literal.Text(t.Table), t.Published)
+}
 
 // index returns a column's place, or -1.
 func (t *Table) index(name string) int {
@@ -131,6 +153,7 @@ func RowKey(rel *catalog.Relation) []*catalog.Column {
 func (t *Table) Keys() (*Probe, error) {
 	w, change := &writer{}, &Change{}
 	w.block(t.Obstacle != "", t.Obstacle)
+	w.block(t.RowSecurity, errRowSecurity)
 	for _, i := range t.indexes(RowKey(t.Relation)) {
 		if w.err == nil {
 			change.Key = append(change.Key, field(t.Columns[i]))

@@ -28,7 +28,7 @@ SELECT json_build_object(
     WHEN relkind NOT IN ('r', 'p') OR relpersistence <> 'p' OR relispartition
         OR relkind = 'r' AND EXISTS (SELECT FROM pg_inherits WHERE c.oid IN (inhrelid, inhparent))
         OR EXISTS (SELECT FROM family JOIN pg_class p USING (oid) WHERE p.relkind = 'f') THEN 'its table is unlogged, foreign, a partition or inherited'
-    WHEN relrowsecurity OR EXISTS (SELECT FROM pg_rewrite WHERE ev_class = c.oid) THEN 'its table has row security or rules'
+    WHEN EXISTS (SELECT FROM pg_rewrite WHERE ev_class = c.oid) THEN 'its table has row security or rules'
     WHEN EXISTS (SELECT FROM pg_constraint WHERE conrelid = c.oid AND (contype = 'x' OR condeferrable AND contype IN ('p', 'u')))
         THEN 'its table has an exclusion constraint or a deferrable unique key'
     WHEN EXISTS (
@@ -83,14 +83,22 @@ SELECT json_build_object(
         ARRAY(SELECT pg_get_indexdef(indexrelid, n, false) FROM generate_series(1, indnkeyatts) n) AS terms,
         ARRAY(SELECT CASE WHEN opcnamespace <> 'pg_catalog'::regnamespace THEN format('OPERATOR(%s.=)', opcnamespace::regnamespace) ELSE '=' END
             FROM unnest(indclass::oid[]) WITH ORDINALITY k (oid, n) JOIN pg_opclass USING (oid) ORDER BY n) AS equals
-    FROM pg_index WHERE indrelid = c.oid AND indisunique AND indisready) x),
+    FROM pg_index WHERE indrelid = c.oid AND indisunique AND (indisready OR indisvalid)) x),
 
 'Indexes', (SELECT json_agg(x ORDER BY x.name) FROM (
     SELECT i.relname AS name, pg_get_expr(indpred, indrelid) AS predicate, amname = 'btree' AS bounded,
         ARRAY(SELECT pg_get_indexdef(indexrelid, n, false) FROM generate_series(1, indnatts) n) AS terms
     FROM pg_index JOIN pg_class i ON i.oid = indexrelid JOIN pg_am a ON a.oid = i.relam
-    WHERE indrelid = c.oid AND indisready AND (num_nonnulls(indexprs, indpred) > 0 OR amname = 'btree' AND EXISTS (
+    WHERE indrelid = c.oid AND (indisready OR indisvalid) AND (num_nonnulls(indexprs, indpred) > 0 OR amname = 'btree' AND EXISTS (
         SELECT FROM pg_attribute WHERE attrelid = indexrelid AND attlen < 0))) x),
+
+'Published', cleave.publishes_updates(c.oid),
+'RowSecurity', relrowsecurity,
+'Policies', (SELECT json_agg(x ORDER BY x.name) FROM (
+    SELECT polname AS name, polcmd AS command, polpermissive AS permissive,
+        ARRAY(SELECT pg_get_userbyid(role) FROM unnest(polroles) role WHERE role <> 0) AS roles,
+        cleave.unshared(pg_get_expr(polqual, polrelid)) AS using, cleave.unshared(pg_get_expr(polwithcheck, polrelid)) AS check
+    FROM pg_policy WHERE polrelid = c.oid AND relrowsecurity AND polcmd <> 'd') x),
 
 'PlainParents', ARRAY(
     SELECT format('%s.%I', p.relnamespace::regnamespace, p.relname) FROM pg_constraint JOIN pg_class p ON p.oid = confrelid

@@ -28,11 +28,13 @@ type Probe struct {
 	Sets  []int // the numbers of the columns that it changes
 	Reads []int // and of those that its condition and checks read
 	Triggered
+	Calling
 
 	picks     int // how many rows the key must find; 0 if the text does not tell
 	lending   lending
 	timed     []int
 	onlyTimed bool
+	guard     string // see guardCalls
 }
 
 // Step is one row of an update, as its rehearsal found it.
@@ -65,11 +67,11 @@ type splitter struct {
 
 // RehearseUpdate writes the rehearsal.
 func (s *Statement) RehearseUpdate(t *Table, paramOIDs []uint32, source Source) (*Probe, error) {
-	w, u := &splitter{writer: newWriter(s, t, paramOIDs)}, s.tree.GetUpdateStmt()
+	w, u := &splitter{writer: newPolicedWriter(s, t, paramOIDs)}, s.tree.GetUpdateStmt()
 	if w.err != nil {
 		return nil, w.err
 	}
-	w.repeats, w.mayFire = true, true
+	w.repeats = true
 	from, resolve := w.sources(u)
 	guard := []string{"true"}
 	for _, term := range analyze.Operands(pg.BoolExprType_AND_EXPR, u.GetWhereClause()) {
@@ -77,7 +79,7 @@ func (s *Statement) RehearseUpdate(t *Table, paramOIDs []uint32, source Source) 
 			guard = append(guard, w.split(term, resolve, nil))
 		}
 	}
-	row, passes, keeps := w.updated(resolve, w.split)
+	row, passes, keeps := w.updated(resolve, w.split, func(image, []int) {})
 	passes = "(" + passes + " AND " + keeps + ")"
 	change := &Change{Guard: "(" + strings.Join(guard, " AND ") + ")", Passes: passes, Sets: map[int]string{}}
 	p := &Probe{Table: t, Spec: &Spec{Target: t.Target, Update: change}, picks: len(s.picks)}
@@ -85,7 +87,8 @@ func (s *Statement) RehearseUpdate(t *Table, paramOIDs []uint32, source Source) 
 		p.Spec.Target = t.Present
 	}
 	sums := w.describeImage(p, row, w.returned(resolve))
-	allowed := mayWrite + " AND " + t.opens("UPDATE") + " AND " + may("SELECT", t.Table)
+	allowed := mayWrite + " AND " + t.opens("UPDATE") + " AND " + may("SELECT", t.Table) + " AND " + t.publishedAlike()
+	w.block(w.fired != nil && s.Table.Kind == catalog.PartitionedTable, "its table has partitions, and its updates are published or policed") // a step goes by ctid
 	if w.fired != nil && w.err == nil {
 		allowed = w.fire(p, w.fired, source, allowed)
 	}
@@ -99,7 +102,7 @@ func (s *Statement) RehearseUpdate(t *Table, paramOIDs []uint32, source Source) 
 		inner = append(inner, fmt.Sprintf("%s.%s AS %s", alias, c.Quoted, ColumnName(c.Number)))
 	}
 	inner = slices.DeleteFunc(inner, func(item string) bool {
-		return !slices.ContainsFunc(slices.Concat(change.Key, change.Image), func(f Field) bool { return strings.HasSuffix(item, " "+ColumnName(f.Number)) })
+		return !strings.Contains(allowed, item[strings.LastIndexByte(item, ' ')+1:]) && !slices.ContainsFunc(slices.Concat(change.Key, change.Image), func(f Field) bool { return strings.HasSuffix(item, " "+ColumnName(f.Number)) })
 	})
 	inner = append(inner, takenSQL(alias))
 	for i, input := range w.inputs {
@@ -120,6 +123,7 @@ func (s *Statement) RehearseUpdate(t *Table, paramOIDs []uint32, source Source) 
 		FROM (SELECT %s FROM %s WHERE %s LIMIT %d) cleave_row`,
 		strings.Join(keys, ", "), change.Guard, allowed, passes,
 		w.of(holds, row), w.of(holds, w.afterRivals(row, 1)), keeps, CountColumns(literal.Text(t.Table)), w.of(holds, w.afterRivals(row, ampleAt)), tail.String(), strings.Join(inner, ", "), from, strings.Join(keyTerms, " AND "), maxRows+1)
+	w.query.SQL += p.guard
 	if p.Query = w.query; w.err != nil {
 		return nil, w.err
 	}
@@ -195,8 +199,8 @@ func (w *splitter) sources(u *pg.UpdateStmt) (from string, resolve columns) {
 }
 
 // updated returns the image that an update and its triggers make of a row, and the conditions that this passes its checks
-// and that it keeps its keys and fits its indexes.
-func (w *writer) updated(resolve columns, evaluate func(*pg.Node, columns, *Column) string) (row image, passes, keeps string) {
+// and that it keeps its keys and fits its indexes. React may set more columns.
+func (w *writer) updated(resolve columns, evaluate func(*pg.Node, columns, *Column) string, react func(row image, set []int)) (row image, passes, keeps string) {
 	row = w.table.image()
 	var set []int
 	for _, item := range w.tree.GetUpdateStmt().GetTargetList() {
@@ -211,10 +215,13 @@ func (w *writer) updated(resolve columns, evaluate func(*pg.Node, columns, *Colu
 		}
 		row[i], set = evaluate(value, resolve, c), append(set, i)
 	}
+	react(row, set)
 	stamped, only := w.findStamps(catalog.Update, set)
+	if only = only && !w.table.RowSecurity && !w.table.Published; !only && w.repeats { // a hot row's stamps then fire with its other triggers
+		stamped = nil
+	}
 	if w.stamp(row, stamped, evaluate); !only {
 		w.fired = set
-		w.block(!w.mayFire, errTrigger)
 	}
 	w.generate(row)
 	old := w.table.image()

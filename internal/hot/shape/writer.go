@@ -92,13 +92,21 @@ type writer struct {
 	own      int // parameters of the statement itself
 	err      error
 	repeats  bool                                    // what it writes now is evaluated again if the statement must run after all
-	mayFire  bool                                    // a batch can fire its triggers
 	fired    []int                                   // the columns that it names, if a batch must
 	timeUses int                                     // expressions that read the time
 	draw     func(sequence *catalog.Relation) string // nil where nextval is an obstacle
+	called   *code                                   // takes the application's functions; nil where those are an obstacle
+	sets     bool                                    // it may have aggregates and functions that return sets
 }
 
+// newWriter returns one for a statement that policies are an obstacle to.
 func newWriter(s *Statement, t *Table, paramOIDs []uint32) *writer {
+	w := newPolicedWriter(s, t, paramOIDs)
+	w.block(t != nil && t.RowSecurity, errRowSecurity)
+	return w
+}
+
+func newPolicedWriter(s *Statement, t *Table, paramOIDs []uint32) *writer {
 	w := &writer{Statement: s, table: t, own: len(paramOIDs), query: Query{oids: slices.Clone(paramOIDs)}}
 	for i, oid := range paramOIDs {
 		if family(oid) == 0 && oid != pgtype.JSONOID && oid != pgtype.JSONBOID { // domains, ranges and arrays too
@@ -212,6 +220,16 @@ func (w *writer) checkOperator(e *pg.A_Expr) {
 	w.block(slices.ContainsFunc(w.catalog.Operators(name), func(f *catalog.Function) bool { return !f.Immutable }), errUnknownCode)
 }
 
+func (w *writer) checkOperatorsAndCasts(tree proto.Message) {
+	for _, e := range analyze.Find[*pg.A_Expr](tree) {
+		w.checkOperator(e)
+	}
+	for _, cast := range analyze.Find[*pg.TypeCast](tree) {
+		_, name := analyze.SplitName(cast.GetTypeName().GetNames())
+		w.block(strings.HasPrefix(name, "reg") && (name != "regclass" || w.draw == nil) || name == "oid", "it uses an OID")
+	}
+}
+
 // mayBeTime says whether the statement itself has a word such as 'now'. PostgreSQL has long since read one in a default.
 func (w *writer) mayBeTime() bool {
 	return slices.ContainsFunc(analyze.Find[*pg.A_Const](w.tree), func(c *pg.A_Const) bool { return analyze.HasTimeWord(c.GetSval().GetSval()) })
@@ -261,13 +279,16 @@ func (w *writer) call(call *pg.FuncCall) string {
 		return ""
 	case len(overloads) > 0 && !slices.ContainsFunc(overloads, func(f *catalog.Function) bool { return !w.isPure(f) }):
 		return ""
+	case len(overloads) > 0 && w.called != nil:
+		w.called.take(overloads)
+		return ""
 	}
 	w.block(true, errUnknownCode)
 	return "NULL"
 }
 
 func (w *writer) isPure(f *catalog.Function) bool {
-	return f.Immutable && (f.Builtin || f.Language == "c") && (w.Kind == Read || !f.Aggregate && !f.ReturnsSet)
+	return f.Immutable && (f.Builtin || f.Language == "c") && (w.Kind == Read || w.sets || !f.Aggregate && !f.ReturnsSet)
 }
 
 func stringConstant(n *pg.Node) (string, bool) {

@@ -60,7 +60,7 @@ func Flip(ctx context.Context, stores *store.Set, groupName, target string) erro
 }
 
 func unknownStore(stores *store.Set, id int, groupName string) *store.Store {
-	return &store.Store{Name: "of group " + groupName, Index: len(stores.All()) + id}
+	return &store.Store{Name: "of group " + groupName, Index: len(stores.Names()) + id}
 }
 
 // plan takes no target for a store that has nothing else.

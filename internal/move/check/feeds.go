@@ -65,7 +65,7 @@ const seeManual = ` docs/feeds.md has the steps.`
 // leaving has what a flip does to each kind of feed in the owner, and what to do.
 var leaving = map[string][2]string{
 	publication: {"It publishes tables of the group. Its subscribers would get only merged changes, and then none, with no error.",
-		"Add --carry-feeds. For that it must list these tables, and not their schema." + seeManual},
+		"Add --carry-feeds." + seeManual},
 	slot: {"It may decode every table, and would get only merged changes of the group's, and then none, with no error.",
 		"Flip with --force, if its reader has no use for these tables, or will read them from the new owner." + seeManual},
 	subscription: {"It writes to tables of the group in this store, which would refuse it.",

@@ -9,14 +9,15 @@ import (
 	"cleave/internal/store"
 )
 
-// joinViews gives a group the materialized views that would join it as its move begins.
+// joinViews gives a group the materialized views that would join it as its move begins. None joins later.
 func joinViews(ctx context.Context, stores *store.Set, c *catalog.Catalog, group int) error {
 	db, err := stores.First().Pool(ctx)
 	if err != nil {
 		return err
 	}
 	var views []uint32
-	err = db.QueryRow(ctx, `SELECT cleave.joining_views(group_id) FROM cleave.authority WHERE group_id = $1`, group).Scan(&views)
+	err = db.QueryRow(ctx, `SELECT CASE WHEN group_id NOT IN (SELECT group_id FROM cleave.captures) THEN cleave.joining_views(group_id) END
+		FROM cleave.authority WHERE group_id = $1`, group).Scan(&views)
 	for _, oid := range views {
 		if view := c.Relation(oid); view != nil {
 			view.Group = group

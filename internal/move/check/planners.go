@@ -29,7 +29,7 @@ type planners struct {
 }
 
 func newPlanners(stores *store.Set) *planners {
-	return &planners{stores: stores, began: time.Now(), sizes: map[*catalog.Relation]int64{}, conns: make([]*pgx.Conn, len(stores.All()))}
+	return &planners{stores: stores, began: time.Now(), sizes: map[*catalog.Relation]int64{}, conns: make([]*pgx.Conn, len(stores.Names()))}
 }
 
 const explainer = `BEGIN;
@@ -53,7 +53,7 @@ func (p *planners) conn(ctx context.Context, at int) (*pgconn.PgConn, error) {
 		return nil, errors.New("the store is down")
 	}
 	if p.conns[at] == nil {
-		db, err := p.stores.All()[at].Pool(ctx)
+		db, err := p.stores.At(at).Pool(ctx)
 		if err != nil {
 			return nil, err
 		}

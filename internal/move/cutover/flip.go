@@ -30,7 +30,7 @@ var stalls = promauto.NewHistogramVec(prometheus.HistogramOpts{
 type Relay interface {
 	// Drain returns once the target has all that the source had committed at the call.
 	Drain(ctx context.Context) error
-	// Hurry relays with no pause until ctx ends.
+	// Hurry relays what there is now.
 	Hurry(ctx context.Context)
 	// Estimate says how long a drain would take, or zero if that is unknown.
 	Estimate() time.Duration
@@ -63,7 +63,6 @@ type Plan struct {
 func Run(ctx context.Context, p Plan) (Flip, error) {
 	r := &run{Plan: p}
 	defer r.hangUp()
-	defer r.pace(ctx, Done)
 	start := time.Now()
 	f, action := Start(p.MayEvict)
 	f.Dragged = p.Dragged
@@ -74,7 +73,9 @@ func Run(ctx context.Context, p Plan) (Flip, error) {
 			return f, errors.Join(context.Cause(ctx), r.leave(ctx, action.Step))
 		}
 		before := f.Step
-		r.pace(ctx, action.Step)
+		if action.Step == Hold { // so that the drain behind the fence has only the open writers' rows left
+			go p.Relay.Hurry(ctx)
+		}
 		ev = r.perform(ctx, action)
 		ev.At = time.Since(start)
 		f, action = f.Next(ev)
@@ -89,27 +90,14 @@ func Run(ctx context.Context, p Plan) (Flip, error) {
 // run is what one attempt learns from the stores and passes from step to step.
 type run struct {
 	Plan
-	source    *store.Grant       // a stall never outlasts the primary that it began on
-	from, to  *pgxpool.Conn      // for the steps of a stall, which they have rehearsed
-	slacken   context.CancelFunc // is set while the relay hurries
+	source    *store.Grant  // a stall never outlasts the primary that it began on
+	from, to  *pgxpool.Conn // for the steps of a stall, which they have rehearsed
 	epoch     int64
 	attempt   int64
 	sequences json.RawMessage
 	awaited   []fence.Writer // the slow writers that the flip is waiting for
 	lostOnce  bool           // a hand-over has been refused, as it is beside a long statement that draws ids
 	took      []slog.Attr    // each step's time, since the last measurement
-}
-
-// pace has the relay hurry while the last writers end. The drain behind the fence then mostly finds nothing left.
-func (r *run) pace(ctx context.Context, next Step) {
-	switch hurry := next == Await || next == Evict || next == Fence; {
-	case hurry && r.slacken == nil:
-		ctx, r.slacken = context.WithCancel(ctx)
-		go r.Relay.Hurry(ctx)
-	case !hurry && r.slacken != nil:
-		r.slacken()
-		r.slacken = nil
-	}
 }
 
 func (r *run) leave(ctx context.Context, next Step) error {

@@ -16,6 +16,7 @@ import (
 	"github.com/jackc/pgx/v5"
 
 	"cleave/internal/store"
+	"cleave/internal/store/fence"
 	"cleave/internal/store/group"
 )
 
@@ -25,23 +26,25 @@ type publication struct {
 	Definition string // all that follows its name in CREATE PUBLICATION
 	Owner      string // quoted
 	Relations  []uint32
+	Schemas    []string // of which it takes every table
 }
 
 const publicationsSQL = `
-	SELECT pubname, format('FOR TABLE %s WITH (publish = %L, publish_via_partition_root = %L)',
+	SELECT pubname, format('FOR TABLE %s WITH (publish = %L, publish_via_partition_root = %L%s)',
 		string_agg(concat('ONLY ', relation,
 			(SELECT ' (' || string_agg(quote_ident(attname), ', ') || ')' FROM pg_attribute WHERE attrelid = relation AND attnum = ANY (prattrs)),
 			' WHERE (' || pg_get_expr(prqual, prrelid) || ')'), ', '),
 		concat_ws(',', CASE WHEN pubinsert THEN 'insert' END, CASE WHEN pubupdate THEN 'update' END, CASE WHEN pubdelete THEN 'delete' END,
-			CASE WHEN pubtruncate THEN 'truncate' END), pubviaroot::text),
-		pubowner::regrole::text, array_agg(prrelid)
-	FROM pg_publication p JOIN pg_publication_rel ON prpubid = p.oid JOIN cleave.placements ON relation = prrelid WHERE group_id = $1 GROUP BY p.oid`
+			CASE WHEN pubtruncate THEN 'truncate' END), pubviaroot::text,
+		CASE WHEN to_jsonb(p) ->> 'pubgencols' = 's' THEN ', publish_generated_columns = stored' END),
+		pubowner::regrole::text, array_agg(prrelid), ARRAY(SELECT nspname::text FROM cleave.listed_schemas JOIN pg_namespace n ON n.oid = schema WHERE publication = p.oid)
+	FROM pg_publication p JOIN pg_publication_rel ON prpubid = p.oid JOIN cleave.placements ON relation = prrelid WHERE group_id = $1 GROUP BY p.oid, p`
 
 // slot is one of the owner's. Only while it is being read does anything show which publications it is for.
 type slot struct{ Name, Command string }
 
 const slotsSQL = `SELECT slot_name, CASE WHEN query ~ '^START_REPLICATION.*\)\s*$' THEN query ELSE '' END
-	FROM pg_replication_slots LEFT JOIN pg_stat_activity ON pid = active_pid WHERE database = current_database() AND plugin = 'pgoutput'`
+	FROM pg_replication_slots LEFT JOIN pg_stat_activity ON pid = active_pid WHERE database = current_database() AND plugin = 'pgoutput' AND NOT slot_name ^@ 'cleave_'`
 
 func (s slot) mayRead(p publication) bool {
 	_, names, found := strings.Cut(s.Command, "publication_names")
@@ -65,12 +68,19 @@ func Prepare(ctx context.Context, stores *store.Set, name, to string) error {
 	if err != nil || place.Peer != to {
 		return err
 	}
-	source, err := place.Store.Pool(ctx)
+	source, err := withSlots(ctx, place.Store)
 	if err != nil {
 		return err
 	}
 	if waiting, err := arriving(ctx, source, g.ID); err != nil || len(waiting) > 0 {
 		return orElse(err, "the feeds of its last flip are still waiting; run `cleave feeds %s`", name)
+	}
+	err = fence.Gently(ctx, source, "list the tables of published schemas", func(tx pgx.Tx) error {
+		_, err := tx.Exec(ctx, `SELECT cleave.list_schemas_of($1)`, g.ID)
+		return err
+	})
+	if err != nil {
+		return err
 	}
 	rows, _ := source.Query(ctx, publicationsSQL, g.ID)
 	publications, err := pgx.CollectRows(rows, pgx.RowToStructByPos[publication])
@@ -90,6 +100,9 @@ func Prepare(ctx context.Context, stores *store.Set, name, to string) error {
 	if err == nil { // a slot cannot be made in a transaction that has written
 		_, err = target.Exec(ctx, `SELECT pg_create_logical_replication_slot(`+hiddenSlot+`, 'pgoutput') FROM cleave.arriving_feeds
 			WHERE group_id = $1 AND `+hiddenSlot+` NOT IN (SELECT slot_name FROM pg_replication_slots)`, g.ID)
+	}
+	if err == nil {
+		_, err = poolOf(ctx, stores, to)
 	}
 	if err != nil {
 		return fmt.Errorf("store %s cannot take the feeds: %w", to, err)
@@ -120,6 +133,9 @@ func publish(ctx context.Context, tx pgx.Tx, id int, source string, publications
 		}
 		batch.Queue(ownDDL, fmt.Sprintf(`DROP PUBLICATION IF EXISTS %s; CREATE PUBLICATION %[1]s %s; ALTER PUBLICATION %[1]s OWNER TO %[3]s`,
 			pgx.Identifier{next}.Sanitize(), p.Definition, p.Owner))
+		batch.Queue(`INSERT INTO cleave.listed_schemas SELECT p.oid, n.oid, $3, '{}',
+				ARRAY(SELECT prrelid FROM pg_publication_rel JOIN pg_class c ON c.oid = prrelid WHERE prpubid = p.oid AND relnamespace = n.oid)
+			FROM pg_publication p, pg_namespace n WHERE pubname = $1 AND nspname = ANY ($2)`, next, p.Schemas, id)
 		for _, s := range slices.DeleteFunc(slices.Clone(slots), func(s slot) bool { return !s.mayRead(p) }) {
 			reads[s.Name] = append(reads[s.Name], next)
 		}

@@ -55,7 +55,7 @@ func Resume(ctx context.Context, stores *store.Set, name string, show func(strin
 			return nil, fmt.Errorf("slot %s of store %s has yet to be read to its end; run `cleave feeds %s` to go on waiting: %w", f.SourceSlot, f.Source, name, err)
 		}
 	}
-	if db, err = place.Store.Pool(ctx); err != nil {
+	if db, err = withSlots(ctx, place.Store); err != nil {
 		return nil, err
 	}
 	var lost []string
@@ -65,6 +65,9 @@ func Resume(ctx context.Context, stores *store.Set, name string, show func(strin
 		} else if !found {
 			lost = append(lost, f.SourceSlot)
 		}
+	}
+	if _, err := withSlots(ctx, place.Store); err != nil { // after a failover, what follows fails
+		return nil, err
 	}
 	var batch pgx.Batch
 	queueTidying(&batch, g.ID)
@@ -126,20 +129,11 @@ func Waiting(ctx context.Context, db *pgxpool.Pool) (groups []string, err error)
 
 // Advice says what the feed's reader must do.
 func (f Feed) Advice(c *config.Cluster) string {
-	var url string
-	for _, s := range c.Stores {
-		var hosts []string
-		for _, n := range s.Nodes {
-			hosts = append(hosts, n.Postgres)
-		}
-		where := strings.Join(hosts, ",") + "/" + c.Database
-		if u, err := config.ParseURL(s.External); err == nil && s.External != "" {
-			where = u.Host + u.Path
-		}
-		if s.Name == f.Store {
-			url = "postgres://USER:PASSWORD@" + where + "?target_session_attrs=primary"
-		}
+	var routers []string
+	for _, r := range c.Routers {
+		routers = append(routers, r.Addr)
 	}
+	url := "postgres://USER:PASSWORD@" + strings.Join(routers, ",") + "/" + c.Database + "?options=--cleave.store%3D" + f.Store
 	var quoted []string
 	for _, name := range f.Publications {
 		quoted = append(quoted, pgx.Identifier{name}.Sanitize())
@@ -165,7 +159,16 @@ func poolOf(ctx context.Context, stores *store.Set, name string) (*pgxpool.Pool,
 	if err != nil {
 		return nil, err
 	}
-	return s.Pool(ctx)
+	return withSlots(ctx, s)
+}
+
+// withSlots returns the pool of a store's primary, once that has its forerunner's slots, and its successor would have the present ones.
+func withSlots(ctx context.Context, s *store.Store) (db *pgxpool.Pool, _ error) {
+	err := s.Retry(ctx, func(g *store.Grant) error {
+		db = g.Pool
+		return g.KeepSlots(ctx)
+	})
+	return db, err
 }
 
 // orElse returns err, or if that is nil a new one.
@@ -174,4 +177,11 @@ func orElse(err error, format string, args ...any) error {
 		return err
 	}
 	return fmt.Errorf(format, args...)
+}
+
+// Slots names a managed store's logical slots: those that a new primary would make again, and those that are read past the routers.
+func Slots(ctx context.Context, db *pgxpool.Pool) (kept, direct []string, err error) {
+	err = db.QueryRow(ctx, `SELECT array_agg(name::text) FILTER (WHERE routed IS NOT false), array_agg(name::text) FILTER (WHERE NOT routed)
+		FROM cleave.slots WHERE name <> 'cleave_keeper'`).Scan(&kept, &direct)
+	return kept, direct, err
 }

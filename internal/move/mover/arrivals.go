@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"log/slog"
-	"sync"
 	"time"
 
 	"cleave/internal/base/sleep"
@@ -14,21 +13,17 @@ import (
 
 // sweepArrivals does the part of a move's end that has to wait for old snapshots and readers. Nothing else waits for it.
 func sweepArrivals(ctx context.Context, stores *store.Set) {
-	var each sync.WaitGroup
-	for _, s := range stores.All() {
-		each.Go(func() {
-			for sleep.For(ctx, sweepEvery) {
-				if g := s.Last(); g.Valid() && g.State.Seeded {
-					brief, cancel := context.WithTimeout(ctx, abortPatience)
-					if err := errors.Join(fence.DropSpentArrivals(brief, g.Pool), fence.DropSpentGuards(brief, g.Pool)); err != nil {
-						slog.Debug("a move's read guards stay for longer than they must", "store", s.Name, "error", err)
-					}
-					cancel()
+	stores.Each(ctx, func(ctx context.Context, s *store.Store) {
+		for sleep.For(ctx, sweepEvery) {
+			if g := s.Up(); g != nil && g.State.Seeded {
+				brief, cancel := context.WithTimeout(ctx, abortPatience)
+				if err := errors.Join(fence.DropSpentArrivals(brief, g.Pool), fence.StandDown(brief, g.Pool), fence.DropSpentGuards(brief, g.Pool)); err != nil {
+					slog.Debug("a move's read guards stay for longer than they must", "store", s.Name, "error", err)
 				}
+				cancel()
 			}
-		})
-	}
-	each.Wait()
+		}
+	})
 }
 
 // spentPatience is how much longer a move's end waits for its spent read guards to be dropped, before it leaves them to the sweep.

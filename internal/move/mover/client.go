@@ -170,6 +170,9 @@ func (j Job) isJudged() bool {
 func (c *Client) checkMove(ctx context.Context, name, to string) error {
 	ctx, cancel := context.WithTimeout(ctx, 2*time.Minute)
 	defer cancel()
+	if err := c.awaitFiles(ctx, to, true); err != nil {
+		return err
+	}
 	report, err := check.Run(ctx, c.Stores, name, to)
 	if err != nil {
 		return err
@@ -356,6 +359,15 @@ func (c *Client) Pace(ctx context.Context, name string, change func(*Job)) (Job,
 // Reconcile lets groups flip again after DDL that bypassed the routers, if the stores' schemas agree. Every move is
 // verified anew.
 func (c *Client) Reconcile(ctx context.Context) error {
+	first, err := c.Stores.First().Await(ctx)
+	if err != nil {
+		return err
+	}
+	for _, name := range c.Stores.Missing(first.State) {
+		if err := c.awaitFiles(ctx, name, false); err != nil {
+			return err
+		}
+	}
 	jobs := jobTable(c.Control)
 	return seed.Reconcile(ctx, c.Stores, func(ctx context.Context) error {
 		records, err := jobs.List(ctx)

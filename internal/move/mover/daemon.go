@@ -20,6 +20,7 @@ func Run(ctx context.Context, c *config.Cluster, name string, jobs *control.Clie
 		return err
 	}
 	defer stores.Close()
+	stores.AllowIdling()
 
 	var running sync.WaitGroup
 	defer running.Wait()
@@ -54,9 +55,12 @@ func (w *worker) serve(ctx context.Context) {
 			return
 		}
 		active, stop := w.while(ctx, Job.needsMover)
+		w.stores.First().Lend(1) // which keeps the leases, also of one that may have to take over
+		w.stores.Rouse(active)
 		for patience := time.Duration(0); active.Err() == nil; patience = losersPatience {
 			w.withLock(active, patience)
 		}
+		w.stores.First().Lend(-1)
 		stop()
 	}
 }

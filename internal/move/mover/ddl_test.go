@@ -33,8 +33,11 @@ func TestTeamsKeepDeployingWhileTheirTablesMove(t *testing.T) {
 		} {
 			c.exec(conn, sql)
 		}
+		c.exec(conn, `BEGIN; ALTER TABLE orders ALTER status SET DEFAULT 'new'; REINDEX TABLE orders; COMMIT`)
 		c.exec(conn, `ALTER TABLE orders ADD token uuid DEFAULT gen_random_uuid()`)
-		fails(sqlstate.Unsupported, `ALTER TYPE state RENAME VALUE 'new' TO 'open'`)
+		c.exec(conn, `ALTER TYPE state RENAME VALUE 'new' TO 'open'`)
+		l.flows()
+		c.exec(conn, `ALTER TYPE state RENAME VALUE 'open' TO 'new'`)
 		fails("23514", `ALTER TABLE orders ADD CHECK (status = 'new')`)
 		// The owner's rows pass, though the copy cannot have changes that are not committed.
 		c.exec(conn, `BEGIN; UPDATE orders SET status = 'new'; ALTER TABLE orders ADD CHECK (status = 'new'); ROLLBACK`)

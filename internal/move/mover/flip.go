@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"time"
 
+	"cleave/internal/base/sleep"
 	"cleave/internal/cross/foreignkey"
 	"cleave/internal/move/check"
 	"cleave/internal/move/cutover"
@@ -81,6 +82,8 @@ func (l *leg) answer(ctx context.Context, job Job, epoch int64, refusal string) 
 	})
 }
 
+const longestRest = 250 * time.Millisecond
+
 func (l *leg) runFlip(ctx context.Context, job Job) error {
 	ctx, stop := l.while(ctx, func(j Job) bool {
 		return j.Flip == job.Flip && j.Round == job.Round && j.Paused == job.Paused && j.Fault == job.Fault
@@ -93,7 +96,7 @@ func (l *leg) runFlip(ctx context.Context, job Job) error {
 	l.mu.Lock()
 	earlier := l.flip // an error may have ended a run for the same request
 	l.mu.Unlock()
-	_, err := cutover.Run(ctx, cutover.Plan{
+	flip, err := cutover.Run(ctx, cutover.Plan{
 		Stores: l.stores, Source: l.owner, Target: l.follower, Group: l.id, Relay: relay{l.stream}, MayEvict: job.Flip.Evict,
 		Check: func(ctx context.Context) error { return l.preflight(ctx, job) }, Dragged: earlier.Dragged,
 		Observe: func(f cutover.Flip) {
@@ -103,6 +106,9 @@ func (l *leg) runFlip(ctx context.Context, job Job) error {
 			l.flip, l.detail = f, f.Waiting
 		},
 	})
+	if err == nil { // the next leg begins with logins and with changes that drop plans, which can wait for the held work
+		sleep.For(ctx, min(3*flip.Stall, longestRest))
+	}
 	if err == nil || errors.Is(err, fence.ErrLost) && !l.stillOwner(ctx) {
 		return errTurned
 	}
@@ -117,6 +123,8 @@ func (l *leg) stillOwner(ctx context.Context) bool {
 type relay struct{ *replicate.Stream }
 
 func (r relay) Drain(ctx context.Context) error { return r.DrainProved(ctx) }
+
+func (r relay) Hurry(ctx context.Context) { _ = r.Stream.Drain(ctx) } // the next drain meets any error again
 
 func (r relay) Estimate() time.Duration { return r.Progress().DrainEstimate }
 
@@ -139,6 +147,13 @@ func (l *leg) readyFollower(ctx context.Context) error {
 
 // preflight is the check before each attempt at a flip. The proof comes last, since any DDL after it calls for another.
 func (l *leg) preflight(ctx context.Context, asked Job) error {
+	db, err := l.owner.Pool(ctx)
+	if err != nil {
+		return err
+	}
+	if err := fence.Foretell(ctx, db, l.id); err != nil { // the routers get ready meanwhile
+		return err
+	}
 	if err := l.checkFlip(ctx, asked); err != nil {
 		return err
 	}

@@ -32,8 +32,8 @@ func keepKnown(ctx context.Context, stores *store.Set, ctl *control.Client) {
 	var kept known
 	var listedAt int64
 	for sleep.For(ctx, sweepEvery/3) {
-		first := stores.First().Last()
-		if !first.Valid() {
+		first := stores.First().Up()
+		if first == nil {
 			continue
 		}
 		now, err := known{Groups: kept.Groups, Places: lastPlaces(stores)}, error(nil)
@@ -52,7 +52,7 @@ func keepKnown(ctx context.Context, stores *store.Set, ctl *control.Client) {
 func lastPlaces(stores *store.Set) map[int]knownPlace {
 	places := map[int]knownPlace{}
 	for _, s := range stores.All() {
-		if g := s.Last(); g.Valid() {
+		if g := s.Up(); g != nil {
 			for _, a := range g.State.Authority {
 				if a.State == store.Owner && a.Epoch > places[a.Group].Epoch {
 					places[a.Group] = knownPlace{s.Name, a.Peer, a.Epoch}

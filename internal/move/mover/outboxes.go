@@ -15,8 +15,8 @@ func capOutboxes(ctx context.Context, stores *store.Set) {
 	overfull := map[*store.Store][]int32{}
 	for sleep.For(ctx, sweepEvery) {
 		for _, s := range stores.All() {
-			g, last := s.Last(), overfull[s]
-			if !g.Valid() || !slices.ContainsFunc(g.State.Authority, func(a store.Authority) bool { return a.Peer != "" }) {
+			g, last := s.Up(), overfull[s]
+			if g == nil || !slices.ContainsFunc(g.State.Authority, func(a store.Authority) bool { return a.Peer != "" }) {
 				continue
 			}
 			brief, cancel := context.WithCancel(ctx)

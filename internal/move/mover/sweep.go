@@ -28,16 +28,17 @@ func sweep(ctx context.Context, stores *store.Set, ctl *control.Client) {
 }
 
 func sweepOnce(ctx context.Context, stores *store.Set, ctl *control.Client) error {
-	first, err := stores.First().Pool(ctx)
+	first, err := stores.First().AwaitUp(ctx)
 	if err != nil {
 		return err
 	}
-	left, err := group.Leftovers(ctx, first)
+	left, err := group.Leftovers(ctx, first.Pool)
 	if err != nil {
 		return err
 	}
 	var errs []error
 	for _, l := range left {
+		stores.Rouse(ctx)
 		r, err := jobTable(ctl).Get(ctx, l.Name)
 		if job := r.Value; err == nil && job.needsMover() && (l.Store == job.From || l.Store == job.To) {
 			continue
@@ -46,7 +47,7 @@ func sweepOnce(ctx context.Context, stores *store.Set, ctl *control.Client) erro
 			err = sweepStore(ctx, stores, l)
 		}
 		if err == nil {
-			err = l.Forget(ctx, first)
+			err = l.Forget(ctx, first.Pool)
 		}
 		errs = append(errs, err)
 	}

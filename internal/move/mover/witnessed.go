@@ -21,7 +21,7 @@ func sweepWitnessed(ctx context.Context, stores *store.Set) {
 	swept := map[*store.Store]int64{} // the catalog's version then
 	for sleep.For(ctx, sweepEvery) {
 		for _, s := range stores.All() {
-			if g := s.Last(); g.Valid() && g.State.Seeded && g.State.Catalog >= swept[s]+dropNotesEvery {
+			if g := s.Up(); g != nil && g.State.Seeded && g.State.Catalog >= swept[s]+dropNotesEvery {
 				brief, cancel := context.WithTimeout(ctx, abortPatience)
 				if _, err := g.Pool.Exec(brief, dropNotesSQL); err != nil {
 					slog.Debug("the notes of old DDL will be dropped later", "store", s.Name, "error", err)

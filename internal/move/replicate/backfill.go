@@ -99,13 +99,29 @@ func (s *session) backfillLoop() {
 
 func (s *session) backfill() error {
 	loads, err := s.queryLoads(s.to.pool)
-	if loads = slices.DeleteFunc(loads, func(l *load) bool { return l.Phase == phaseReplay }); err != nil || len(loads) == 0 {
+	if err != nil || len(loads) == 0 {
 		return err
 	}
+	defer s.govern(s.ctx, s.throttle)() // which paces the relay's replay too
+	replaying := func(l *load) bool { return l.Phase == phaseReplay }
+	if loads = slices.DeleteFunc(loads, replaying); len(loads) > 0 {
+		if err := s.copyTables(loads); err != nil {
+			return err
+		}
+	}
+	s.meter.noteCopyProblem(s.group, nil)
+	for {
+		if loads, err = s.queryLoads(s.to.pool); err != nil || len(loads) == 0 || len(slices.DeleteFunc(loads, replaying)) > 0 {
+			return err // a new load comes with a wake
+		}
+		sleep.For(s.ctx, batchEvery)
+	}
+}
+
+func (s *session) copyTables(loads []*load) error {
 	if err := s.countRows(loads); err != nil {
 		return err
 	}
-	defer s.govern(s.ctx, s.throttle)()
 	var tables errgroup.Group
 	tables.SetLimit(s.options.Workers)
 	for _, l := range loads {
@@ -187,7 +203,7 @@ func (s *session) copyRows(t *table, l *load) error {
 		return err
 	}
 	s.options.at("backfill/rows-copied")
-	return s.writeYielding(l.Relation, t.openTarget()+s.inserting(t, t.settle(false))+l.set(`phase = '`+phaseIndexes+`'`))
+	return s.writeYielding(l.Relation, t.openTarget()+s.inserting(t, t.settleUnindexed(s.throttle.width()-1))+l.set(`phase = '`+phaseIndexes+`'`))
 }
 
 // copyChunks cuts each chunk when its turn comes, to the size that the throttle then allows.
@@ -282,11 +298,10 @@ func (s *session) finishTable(t *table, l *load) error {
 	}
 	s.options.at("backfill/indexed")
 	open := t.openTarget() + l.require() + fmt.Sprintf(`SELECT cleave.require_indexed(%d); `, l.Relation)
-	// Most of what was parked during the builds is settled first, so that the relay waits only for the rest.
-	if err := s.writeYielding(l.Relation, open+s.inserting(t, t.settle(true))); err != nil {
+	if err := s.writeYielding(l.Relation, t.open(t.target, "SHARE UPDATE EXCLUSIVE")+patiently+analyze(t.Name)); err != nil {
 		return err
 	}
-	if err := s.writeYielding(l.Relation, t.open(t.target, "SHARE UPDATE EXCLUSIVE")+patiently+analyze(t.Name)); err != nil {
+	if err := s.settleMost(t, open); err != nil {
 		return err
 	}
 	handOver := l.set(`phase = '` + phaseReplay + `'`)
@@ -297,6 +312,33 @@ func (s *session) finishTable(t *table, l *load) error {
 		s.loads = nil
 		return s.write(open + s.inserting(t, t.settle(true)) + handOver)
 	})
+}
+
+// settleMost uses up what was parked during the builds, so that the relay waits only for the rest. Beyond the target's memory each key costs
+// reads of the disk, and one worker would be no faster than the writers. So it goes in parallel rounds, for as long as those shrink.
+func (s *session) settleMost(t *table, open string) error {
+	if t.keyless() {
+		return s.writeYielding(t.target.OID, open+s.inserting(t, t.settle(true)))
+	}
+	for before := math.MaxInt; ; {
+		var parked int
+		if err := s.to.pool.QueryRow(s.ctx, `SELECT count(*) FROM cleave.parked WHERE relation = $1`, t.target.OID).Scan(&parked); err != nil {
+			return err
+		} else if parked < smallBatch || parked > before/2 {
+			return nil
+		}
+		var round errgroup.Group
+		parts := min(parked/maxPieceKeys+1, s.options.Workers)
+		for part := range parts {
+			round.Go(func() error {
+				return s.check(s.writeYielding(t.target.OID, open+t.settleSome(true, fmt.Sprintf(`(hashtext(key) & 65535) %% %d = %d`, parts, part))))
+			})
+		}
+		if err := round.Wait(); err != nil {
+			return err
+		}
+		before = parked
+	}
 }
 
 // buildIndex takes its turn, unless the index is large and its machine has no clients to disturb.
@@ -314,18 +356,17 @@ func (s *session) buildIndex(t *table, index string) error {
 		return err
 	}
 	defer s.builds.Release(1)
-	var helpers string
-	var spared bool
-	if hasClients(s.ctx, s.target.Last()) {
-		helpers = `SET LOCAL max_parallel_maintenance_workers = 0; `
-	} else if spared = bytes > s.options.chunkBytes && (s.from.host != s.to.host || s.throttle.isWideOpen()); spared {
-		helpers = fmt.Sprintf(`SET LOCAL max_parallel_maintenance_workers = %d; `, s.options.Workers/2)
-	}
+	spared := bytes > s.options.chunkBytes && s.from.host != s.to.host && !hasClients(s.ctx, s.target.Last())
 	done, err := s.throttle.admitUnless(s.ctx, spared)
 	if err != nil {
 		return err
 	}
 	defer done(0)
+	width := s.throttle.width()
+	if spared {
+		width = s.options.Workers
+	}
+	helpers := fmt.Sprintf(`SET LOCAL max_parallel_maintenance_workers = %d; `, (width-1)/2)
 	return s.writeYielding(t.target.OID, helpers+t.open(t.target, "SHARE")+patiently+
 		fmt.Sprintf(`SELECT cleave.rebuild_index(%s); SELECT cleave.note_whole(%[1]s::regclass, NULL); `, literal.Text(index)))
 }

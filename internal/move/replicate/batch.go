@@ -216,10 +216,7 @@ func (b *batch) reload(t *table) error {
 
 // replay reads again some of the keys that changed while their tables were being copied.
 func (b *batch) replay() error {
-	budget := replayKeys
-	if b.throttle.isGentle() {
-		budget /= 4
-	}
+	budget := replayKeys * b.throttle.width() / b.options.Workers
 	for _, l := range b.loads {
 		t := b.tables.byTarget[l.Relation]
 		if l.Phase != phaseReplay || t == nil || budget == 0 {
@@ -227,20 +224,21 @@ func (b *batch) replay() error {
 		}
 		var keys []string
 		var taken int
+		from := l.replayed
 		if err := b.to.lead.QueryRow(b.ctx, `
 			SELECT array_agg(DISTINCT key), count(*), coalesce(max(n), 0)
 			FROM (SELECT key, n FROM cleave.missing WHERE relation = $1 AND n > $2 ORDER BY n LIMIT $3) slice`,
-			l.Relation, l.replayed, budget).Scan(&keys, &taken, &l.replayed); err != nil {
+			l.Relation, from, budget).Scan(&keys, &taken, &l.replayed); err != nil {
 			return err
 		}
 		if taken < budget {
 			b.loadsMoved = true
 			fmt.Fprintf(&b.ending, `%s SELECT cleave.forget_load(%d); `, l.require(), l.Relation)
 		} else {
-			fmt.Fprintf(&b.ending, `DELETE FROM cleave.missing WHERE relation = %d AND n <= %d; `, l.Relation, l.replayed)
+			fmt.Fprintf(&b.ending, `DELETE FROM cleave.missing WHERE relation = %d AND n > %d AND n <= %d; `, l.Relation, from, l.replayed)
 		}
 		budget -= taken
-		for some := range slices.Chunk(keys, replayKeys/b.width+1) {
+		for some := range slices.Chunk(keys, len(keys)/b.width+1) {
 			if err := b.replace(piece{table: t, keys: some}); err != nil {
 				return err
 			}

@@ -36,7 +36,13 @@ func BenchmarkBackfill(b *testing.B) {
 // BenchmarkBackfillUnderWrites copies and verifies while hot rows are updated, deleted and put back.
 func BenchmarkBackfillUnderWrites(b *testing.B) {
 	eachEngine(b, *benchRows, func(b *testing.B, m *move, e engine) {
-		stopLoad := writeLoad{rate: *benchRate, pick: broadlySkewed, forms: churning}.start(b, m)
+		load := writeLoad{rate: *benchRate, pick: broadlySkewed, forms: churning}
+		quiet, _ := load.runFor(m, *benchTime/5)
+		b.ReportMetric(percentileMS(quiet, 99), "p99-quiet-ms")
+		stopLoad, began := load.start(b, m), time.Now()
+		for _, point := range []string{"rows-copied", "indexed"} {
+			m.at("backfill/"+point, func() { b.ReportMetric(time.Since(began).Seconds(), "s-until-"+point) })
+		}
 		defer m.watchMost(b, "longest-snapshot-s", `SELECT coalesce(max(extract(epoch FROM now() - coalesce(xact_start, query_start))), 0)
 			FROM pg_stat_activity WHERE backend_xmin IS NOT NULL AND backend_type IN ('client backend', 'walsender')`)()
 		watch := m.stopwatch()

@@ -15,10 +15,8 @@ func BenchmarkCapture(b *testing.B) {
 	const (
 		rounds  = 3
 		restore = `DROP FUNCTION IF EXISTS trial CASCADE; DROP INDEX IF EXISTS cleave.trial; TRUNCATE cleave.outbox_1_0;
-			CREATE INDEX IF NOT EXISTS outbox_1_0_xid_idx ON cleave.outbox_1_0 USING brin (xid) WITH (pages_per_range = 16);
 			ALTER TABLE items ENABLE TRIGGER cleave_capture, ENABLE ALWAYS TRIGGER cleave_guard;`
-		off     = `ALTER TABLE items DISABLE TRIGGER cleave_capture;`
-		noIndex = `DROP INDEX cleave.outbox_1_0_xid_idx;`
+		off = `ALTER TABLE items DISABLE TRIGGER cleave_capture;`
 	)
 	trial := func(each, body string) string {
 		return off + `CREATE FUNCTION trial() RETURNS trigger LANGUAGE plpgsql SECURITY DEFINER AS $$ BEGIN ` + body + `; RETURN NULL; END $$;
@@ -28,8 +26,8 @@ func BenchmarkCapture(b *testing.B) {
 		{"nothing", off + `ALTER TABLE items DISABLE TRIGGER cleave_guard`},
 		{"fence-only", off},
 		{"chosen", `SELECT`},
-		{"b-tree", noIndex + `CREATE INDEX trial ON cleave.outbox_1_0 (xid)`},
-		{"no-index", noIndex},
+		{"b-tree", `CREATE INDEX trial ON cleave.outbox_1_0 (xid)`},
+		{"brin", `CREATE INDEX trial ON cleave.outbox_1_0 USING brin (xid) WITH (pages_per_range = 16)`},
 		{"statement", trial(`REFERENCING OLD TABLE AS o NEW TABLE AS n`,
 			`INSERT INTO cleave.outbox_1_0 SELECT txid_current(), TG_RELID, concat(id) FROM (SELECT id FROM o UNION SELECT id FROM n) k`)},
 		{"wal-message", trial(`FOR EACH ROW`, `PERFORM pg_logical_emit_message(true, 'k', concat(NEW.id))`)},

@@ -4,8 +4,10 @@ import (
 	"context"
 	"flag"
 	"fmt"
+	"log/slog"
 	"math"
 	"math/rand/v2"
+	"os"
 	"runtime"
 	"slices"
 	"strconv"
@@ -31,7 +33,10 @@ var (
 	benchClients = flag.Int("clients", 16, "connections of the benchmarks' loads")
 	benchNote    = flag.Int("note", 96, "bytes of text in each row, which has 60 more")
 	benchConfine = flag.Bool("confined", false, "give the benchmarks' table a check of the application's own, which confines it")
-	benchScatter = flag.Bool("scattered", false, "store the rows in no order of their key, as with a uuid")
+	benchUUID    = flag.Bool("uuid", false, "give the benchmarks' table a uuid key, in no order")
+	benchBuffers = flag.String("buffers", "2GB", "shared_buffers of the benchmarks' servers")
+	benchLog     = flag.String("log", "8GB", "their max_wal_size")
+	benchApart   = flag.String("follower-dir", os.TempDir(), "where the benchmarks' target keeps its data, as on a disk of its own")
 	benchServers = [2]*string{
 		flag.String("owner", "", "a superuser's URL, with a query, for the benchmarks' source; by default they start a server"),
 		flag.String("follower", "", "likewise, for their target"),
@@ -40,25 +45,32 @@ var (
 
 // A key and two more indexes.
 const (
-	itemsTable   = `CREATE TABLE items (id bigint NOT NULL, owner int, qty int, at timestamptz, note text);`
 	itemsKey     = `ALTER TABLE items ADD PRIMARY KEY (id);`
 	itemsOthers  = `CREATE INDEX ON items (owner); CREATE INDEX ON items (at);`
 	itemsIndexes = itemsKey + itemsOthers
 )
 
-func insertItems(from, to int) string {
-	key := "i"
-	if *benchScatter && to <= *benchRows {
-		key = fmt.Sprintf("i * 2654435761 %% %d + 1", *benchRows)
+func itemsTable() string {
+	return fmt.Sprintf(`CREATE TABLE items (id %s NOT NULL, owner int, qty int, at timestamptz, note text);`, map[bool]string{false: "bigint", true: "uuid"}[*benchUUID])
+}
+
+// itemKey is the key of the row with a number.
+func itemKey(number any) string {
+	if *benchUUID {
+		return fmt.Sprintf(`md5((%v)::bigint::text)::uuid`, number)
 	}
-	return fmt.Sprintf(`INSERT INTO items SELECT %s, random() * 100000, 0, clock_timestamp(), rpad('', %d, md5(i::text))
-		FROM generate_series(%d, %d) i;`, key, *benchNote, from, to)
+	return fmt.Sprint(number)
+}
+
+func insertItems(from, to int) string {
+	return fmt.Sprintf(`INSERT INTO items SELECT %s, random() * 100000, 0, clock_timestamp(), nullif(rpad('', %d, md5(i::text)), '')
+		FROM generate_series(%d, %d) i;`, itemKey("i"), *benchNote, from, to)
 }
 
 // benchDatabase is an empty database on a server that flushes its commits.
 func benchDatabase(b *testing.B, server string, settings ...string) string {
 	if server == "" {
-		return pgtest.Start(b, append(settings, "shared_buffers=2GB", "max_wal_size=8GB", "maintenance_work_mem=256MB")...).DSN
+		return pgtest.Start(b, append(settings, "shared_buffers="+*benchBuffers, "max_wal_size="+*benchLog, "maintenance_work_mem=256MB")...).DSN
 	}
 	dsn, admin := newDatabase(b, server), pgtest.Connect(b, server)
 	b.Cleanup(func() {
@@ -71,7 +83,12 @@ func benchDatabase(b *testing.B, server string, settings ...string) string {
 
 // benchMove is a move with the product's own options.
 func benchMove(b *testing.B, rows int, sourceSettings ...string) *move {
-	m := newMoveOn(b, benchDatabase(b, *benchServers[0], sourceSettings...), benchDatabase(b, *benchServers[1]), itemsTable, `SELECT`)
+	owner := benchDatabase(b, *benchServers[0], sourceSettings...)
+	b.Setenv("TMPDIR", *benchApart)
+	m := newMoveOn(b, owner, benchDatabase(b, *benchServers[1]), itemsTable(), `SELECT`)
+	if testing.Verbose() {
+		slog.SetLogLoggerLevel(slog.LevelDebug)
+	}
 	var fill errgroup.Group
 	fill.SetLimit(4)
 	for from := 1; from <= rows; from += 1_000_000 {
@@ -81,7 +98,7 @@ func benchMove(b *testing.B, rows int, sourceSettings ...string) *move {
 		})
 	}
 	require.NoError(b, fill.Wait())
-	m.options = Options{}
+	m.options = Options{at: m.hit}
 	if *benchConfine {
 		const check = `CREATE FUNCTION sound(int) RETURNS boolean IMMUTABLE RETURN $1 >= 0; ALTER TABLE items ADD CHECK (sound(qty))`
 		m.exec(m.inside(m.follower), check)
@@ -89,6 +106,10 @@ func benchMove(b *testing.B, rows int, sourceSettings ...string) *move {
 	}
 	m.exec(m.inside(m.follower), itemsIndexes)
 	m.write(itemsIndexes, `VACUUM ANALYZE items`, `CHECKPOINT`)
+	if *benchUncached {
+		m.keepUncached(m.owner)
+		m.keepUncached(m.follower)
+	}
 	poll(func() bool {
 		return len(New(1, m.owner.Store, m.follower.Store, m.options).storesWithClients(b.Context())) == 0
 	})
@@ -117,7 +138,7 @@ func (l writeLoad) transaction() *pgx.Batch {
 		if l.forms != nil {
 			sql = l.forms[rand.IntN(len(l.forms))]
 		}
-		batch.Queue(sql, id)
+		batch.Queue(strings.ReplaceAll(sql, "$1", itemKey("$1")), id)
 	}
 	return &batch
 }
@@ -264,7 +285,7 @@ var engines = map[string]engine{
 				before, after = itemsKey, itemsOthers
 			}
 			m.write(`DROP TRIGGER cleave_guard ON items; CREATE PUBLICATION items FOR TABLE items`)
-			m.exec(target, `DROP TABLE items;`+itemsTable+before)
+			m.exec(target, `DROP TABLE items;`+itemsTable()+before)
 			m.exec(target, `ALTER SYSTEM SET wal_retrieve_retry_interval = '10ms'`)
 			m.exec(target, `SELECT pg_reload_conf()`)
 			m.exec(target, `CREATE SUBSCRIPTION items CONNECTION `+literal.Text(m.owner.dsn)+` PUBLICATION items WITH (binary)`)
@@ -299,14 +320,14 @@ func (m *move) stopwatch() *stopwatch {
 func (s *stopwatch) mark() (await func() time.Duration) {
 	s.marks++
 	id := -s.marks
-	s.m.exec(s.owner, fmt.Sprintf(`INSERT INTO items (id) VALUES (%d)`, id))
+	s.m.exec(s.owner, fmt.Sprintf(`INSERT INTO items (id) VALUES (%s)`, itemKey(id)))
 	written := time.Now()
 	return func() time.Duration {
 		if s.m.running != nil {
 			poll(func() bool { return s.m.stream.Progress().Lag < time.Since(written) })
 		}
 		poll(func() bool {
-			return s.m.number(s.follower, fmt.Sprintf(`SELECT count(*) FROM items WHERE id = %d`, id)) == 1
+			return s.m.number(s.follower, fmt.Sprintf(`SELECT count(*) FROM items WHERE id = %s`, itemKey(id))) == 1
 		})
 		return time.Since(written)
 	}

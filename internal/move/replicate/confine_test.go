@@ -105,9 +105,10 @@ func TestCodeThatArrivesInMidMoveRunsOnlyAsItsOwner(t *testing.T) {
 		"check":        `ALTER TABLE t ADD CHECK (spy.peek(v) IS NOT NULL)`,
 		"statistics":   `CREATE STATISTICS s ON (v + spy.peek(1)) FROM t`,
 		"failed index": `CREATE UNIQUE INDEX CONCURRENTLY ON t ((1 / (v - 1) + spy.peek(1)))`, // which stays behind
+		"domain":       `ALTER DOMAIN d ADD CHECK (spy.peek(VALUE) IS NOT NULL) NOT VALID`,
 	} {
 		t.Run(name, func(t *testing.T) {
-			m := start(t, `CREATE TABLE t (k int PRIMARY KEY, v int)`, `INSERT INTO t VALUES (1, 1), (2, 1)`)
+			m := start(t, `CREATE DOMAIN d AS int CHECK (VALUE > 0); CREATE TABLE t (k int PRIMARY KEY, v int, w d DEFAULT 1)`, `INSERT INTO t VALUES (1, 1), (2, 1)`)
 			m.follow()
 			reach, resume := m.stallAt("relay/piece") // after the batch's snapshot
 			m.write(`UPDATE t SET v = 2 WHERE k = 1`)
@@ -124,9 +125,9 @@ func TestCodeThatArrivesInMidMoveRunsOnlyAsItsOwner(t *testing.T) {
 }
 
 func TestOrdinaryTablesAreNotConfined(t *testing.T) {
-	m := newMove(t, `CREATE EXTENSION citext; CREATE TYPE mood AS ENUM ('a', 'b');
+	m := newMove(t, `CREATE EXTENSION citext; CREATE TYPE mood AS ENUM ('a', 'b'); CREATE DOMAIN price AS bigint CHECK (VALUE >= 0);
 		CREATE TABLE t (id bigserial PRIMARY KEY, mail citext UNIQUE, m mood CHECK (m <> 'b'), at timestamptz DEFAULT now(), tags mood[],
-			state varchar(9) CHECK (state IN ('new', 'paid')), n numeric CHECK (n > 0 AND n BETWEEN 1 AND 9), j jsonb,
+			state varchar(9) CHECK (state IN ('new', 'paid')), n numeric CHECK (n > 0 AND n BETWEEN 1 AND 9), j jsonb, p price,
 			g int GENERATED ALWAYS AS (CASE WHEN n IS NULL THEN 0 ELSE greatest(coalesce(n, 1), 2) END) STORED);
 		CREATE INDEX ON t (lower(state), (j->>'a')) WHERE n IS NOT NULL`, `SELECT`)
 	m.install()

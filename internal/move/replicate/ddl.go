@@ -42,10 +42,7 @@ const (
 
 // unsafeStatement returns what cannot be done, and what to do instead.
 func unsafeStatement(n *pg_query.Node) (what, instead string) {
-	switch {
-	case n.GetAlterEnumStmt().GetOldVal() != "":
-		return "rename an enum value", "Add the new value and update the rows."
-	case len(n.GetCreateStmt().GetInhRelations()) > 0 && n.GetCreateStmt().GetPartbound() == nil:
+	if len(n.GetCreateStmt().GetInhRelations()) > 0 && n.GetCreateStmt().GetPartbound() == nil {
 		return "inherit from a table", "Use a partition, or a separate table."
 	}
 	alter := n.GetAlterTableStmt()

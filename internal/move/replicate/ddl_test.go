@@ -19,7 +19,12 @@ const pastGuards = `SELECT cleave.broadcast(token, true) FROM cleave.meta; `
 func (m *move) migrate(ddl string) {
 	m.t.Helper()
 	ctx := m.t.Context()
-	require.NoError(m.t, CatchUp(ctx, 1, m.tables, m.owner.Store, m.follower.Store))
+	var err error
+	m.await("the follower's locks", func() bool {
+		err = CatchUp(ctx, 1, m.tables, m.owner.Store, m.follower.Store)
+		return sqlstate.Of(err) != sqlstate.LockNotAvailable // which a router takes for no failure
+	})
+	require.NoError(m.t, err)
 	var open []pgx.Tx
 	for _, p := range map[bool]*place{true: m.owner, false: m.follower} { // in either order
 		tx, err := p.app.Begin(ctx)
@@ -203,8 +208,7 @@ func TestAllowsDDL(t *testing.T) {
 	}
 	for _, ddl := range []string{
 		`ALTER TABLE t ENABLE ALWAYS TRIGGER x`, `ALTER TABLE t SET UNLOGGED`, `ALTER TABLE t DETACH PARTITION p CONCURRENTLY`,
-		`CREATE TABLE u () INHERITS (t)`, `ALTER TYPE e RENAME VALUE 'a' TO 'b'`,
-		`ALTER TYPE c ADD ATTRIBUTE a int`,
+		`CREATE TABLE u () INHERITS (t)`, `ALTER TYPE c ADD ATTRIBUTE a int`,
 	} {
 		require.Equal(t, sqlstate.Unsupported, sqlstate.Of(check(ddl)), ddl)
 	}
@@ -286,4 +290,43 @@ func TestAFlipWaitsForANewSequenceOfItsGroup(t *testing.T) {
 	m := newMove(t, `CREATE TABLE t (id int PRIMARY KEY)`, `INSERT INTO t VALUES (1)`)
 	m.follow()
 	m.requireFenceKeepsOut(pastGuards + `CREATE SEQUENCE ids OWNED BY t.id; SELECT cleave.reconcile()`)
+}
+
+func TestPartitionsThatAreLookedAtTogetherGetTheirOwnLayouts(t *testing.T) {
+	m := newMove(t, `SELECT`+daysSchema+`; CREATE FUNCTION sound(int) RETURNS boolean IMMUTABLE RETURN true;
+		CREATE TABLE day2 PARTITION OF days FOR VALUES IN (2); CREATE TABLE day3 PARTITION OF days FOR VALUES IN (3);
+		CREATE TABLE day4 PARTITION OF days FOR VALUES IN (4); CREATE TABLE day5 (day int NOT NULL, id int NOT NULL);
+		ALTER TABLE days ATTACH PARTITION day5 FOR VALUES IN (5)`, `INSERT INTO days SELECT i, i % 5 + 1 FROM generate_series(1, 50) i`)
+	m.follow()
+	for _, ddl := range []string{
+		`ALTER TABLE days ADD n int DEFAULT 7`, `ALTER TABLE days ADD at timestamptz DEFAULT now()`, `ALTER TABLE days RENAME id TO k`,
+		`LOCK days; CREATE UNIQUE INDEX ON day2 (k)`, `LOCK days; ALTER TABLE day3 ADD CHECK (sound(k))`, `LOCK days; ALTER TABLE day4 RENAME TO fourth`,
+	} {
+		m.migrate(ddl)
+		for _, p := range []*place{m.owner, m.follower} {
+			require.Empty(t, m.strings(p.app, `SELECT relation::regclass::text FROM cleave.captured WHERE layout <> cleave.layout(relation, layout)`), ddl)
+		}
+		m.write(`UPDATE days SET n = n + 1`)
+	}
+	m.requireSame()
+}
+
+func TestLabelsThatAreSwappedWhileRowsAreOnTheirWayKeepTheirMeaning(t *testing.T) {
+	m := newMove(t, `CREATE TYPE e AS ENUM ('a', 'b'); CREATE TABLE t (id int PRIMARY KEY, v e); CREATE TABLE keyed (v e PRIMARY KEY, n int); CREATE TABLE bare (v e[])`,
+		`INSERT INTO t VALUES (1, 'a'); INSERT INTO keyed VALUES ('a', 1), ('b', 2); INSERT INTO bare VALUES ('{a}')`)
+	const swap = `ALTER TYPE e RENAME VALUE 'a' TO 'c'; ALTER TYPE e RENAME VALUE 'b' TO 'a'; ALTER TYPE e RENAME VALUE 'c' TO 'b'`
+	m.follow()
+	relay := m.inside(m.follower)
+	m.exec(relay, `BEGIN; SELECT cleave.open_table(relation, version, 'ROW EXCLUSIVE', false) FROM cleave.captured WHERE relation = 't'::regclass`)
+	_, err := m.follower.app.Exec(t.Context(), pastGuards+`SET LOCAL lock_timeout = 50; `+swap)
+	require.Equal(t, sqlstate.LockNotAvailable, sqlstate.Of(err))
+	m.exec(relay, `ROLLBACK`)
+
+	_ = m.stop()
+	m.write(`INSERT INTO t VALUES (2, 'a'); UPDATE keyed SET n = 5 WHERE v = 'a'; INSERT INTO bare VALUES ('{a,b}')`)
+	for _, p := range []*place{m.owner, m.follower} {
+		m.exec(p.app, pastGuards+swap)
+	}
+	m.run()
+	m.requireSame()
 }

@@ -2,6 +2,8 @@ package replicate
 
 import (
 	"context"
+	"log/slog"
+	"math"
 	"slices"
 	"sync"
 	"time"
@@ -13,17 +15,19 @@ import (
 )
 
 // The governor sets how much bulk work may run, with nothing to tune. It times tiny replicated commits in the stores
-// that have clients, which meet the same queues for CPU, log and disk as theirs do. Now and then it holds the work back,
-// to learn how long such a commit takes without it.
+// that have clients, which meet the same queues for log and disk as theirs do. Now and then it holds the work back,
+// to learn how long such a commit takes without it. A commit is slow only once the cores are full, and by then clients
+// have queued, so it also counts those stores' idle cores.
 const (
 	probeEvery  = 5 * time.Millisecond
-	probeWindow = 300 * time.Millisecond
+	probeWindow = 200 * time.Millisecond
 	quietEvery  = 10 * time.Second
-	tolerance   = 1.3                    // how much slower than quiet a commit may be
-	noise       = 300 * time.Microsecond // on top of that
+	tolerance   = 1.5                    // how much slower than quiet a commit may be
+	noise       = 900 * time.Microsecond // on top of that
 	lagLimit    = time.Second            // the relay comes first
+	keptIdle    = 0.25                   // of a store's cores
 	leastShare  = 0.1                    // so that the work always ends
-	mostShare   = 2                      // a commit is slow only once the CPUs are full, and by then clients have queued
+	blindShare  = 2                      // where idle cores cannot be counted
 )
 
 // reading is what the governor saw in one window.
@@ -32,12 +36,38 @@ type reading struct {
 	lag           time.Duration
 }
 
-// nextShare backs off fast and returns slowly.
-func nextShare(share float64, workers int, r reading) float64 {
-	if r.lag > lagLimit || float64(r.loaded-noise) > tolerance*float64(r.quiet) {
-		return max(share/2, leastShare)
+// excess is above 1 if the work may be hurting.
+func (r reading) excess() float64 {
+	return max(float64(r.loaded-noise)/(tolerance*float64(r.quiet)), float64(r.lag)/float64(lagLimit))
+}
+
+// pace is what the governor remembers.
+type pace struct {
+	share    float64
+	quiets   []time.Duration // the last few
+	suspects bool            // the last window was slow
+	hasHurt  bool
+}
+
+// quiet takes in a window with no work, and returns the usual time of one. A single lucky window would hold the work back until the next.
+func (p *pace) quiet(latest time.Duration) time.Duration {
+	p.quiets = append(p.quiets[max(len(p.quiets)-2, 0):], latest)
+	return slices.Sorted(slices.Values(p.quiets))[len(p.quiets)/2]
+}
+
+// adjust backs off fast and returns slowly. It doubles only until the work has first hurt. One window that is a little slow may be chance.
+func (p *pace) adjust(most float64, r reading) {
+	excess := r.excess()
+	switch {
+	case excess > 2 || excess > 1 && p.suspects:
+		p.share, p.hasHurt = max(p.share/2, leastShare), true
+	case excess > 1:
+	case p.hasHurt:
+		p.share += min(p.share/2, 0.5)
+	default:
+		p.share *= 2
 	}
-	return min(share+min(share/2, 0.5), float64(workers))
+	p.share, p.suspects = min(p.share, most), excess > 1
 }
 
 // govern adjusts a throttle until stop is called.
@@ -47,7 +77,7 @@ func (st *Stream) govern(ctx context.Context, t *throttle) (stop func()) {
 	governing.Go(func() {
 		var r reading
 		var quietAt time.Time
-		for share := 1.0; ctx.Err() == nil; {
+		for p := (pace{share: 1}); ctx.Err() == nil; {
 			pools := st.storesWithClients(ctx)
 			if len(pools) == 0 {
 				t.setShare(float64(st.options.Workers), false)
@@ -60,18 +90,41 @@ func (st *Stream) govern(ctx context.Context, t *throttle) (stop func()) {
 					time.Sleep(probeEvery)
 				}
 				if t.idle() || r.quiet == 0 { // an index build cannot be held back
-					r.quiet = probe(ctx, pools)
+					r.quiet = p.quiet(probe(ctx, pools))
 				}
 				quietAt = time.Now()
 			}
-			t.setShare(share, true)
+			t.setShare(p.share, true)
+			fitting := watchCores(ctx, pools)
 			if r.loaded, r.lag = probe(ctx, pools), st.meter.read().Lag; t.isPaused() {
 				continue
 			}
-			share = nextShare(share, min(st.options.Workers, mostShare), r)
+			most := min(fitting(min(p.share, float64(max(t.underWay(), 1)))), float64(st.options.Workers))
+			p.adjust(most, r)
+			slog.Debug("the copy has a new share", "group", st.group, "share", p.share, "most", most, "quiet", r.quiet, "loaded", r.loaded, "lag", r.lag)
 		}
 	})
 	return func() { cancel(); governing.Wait() }
+}
+
+// watchCores returns a function that says how many chunks the stores' cores have had room for since, given how many ran. A chunk
+// can keep two cores of one machine busy. There is always room for one.
+func watchCores(ctx context.Context, pools []*pgxpool.Pool) (fitting func(running float64) float64) {
+	before := make([]ticks, len(pools))
+	for i, pool := range pools {
+		before[i] = readTicks(ctx, pool)
+	}
+	return func(running float64) float64 {
+		most := math.Inf(1)
+		for i, pool := range pools {
+			if spare, known := readTicks(ctx, pool).spareSince(before[i]); known {
+				most = min(most, max(running+spare/2, 1))
+			} else {
+				most = min(most, blindShare)
+			}
+		}
+		return most
+	}
 }
 
 // storesWithClients finds the stores that serve an application. A target that owns nothing serves none.

@@ -9,14 +9,14 @@ import (
 
 func TestTheShareSettlesJustBelowWhatHurts(t *testing.T) {
 	settle := func(harmlessUpTo float64, lag time.Duration) (least, most float64) {
-		share, least := 1.0, 8.0
+		p, least := pace{share: 1}, 8.0
 		for round := range 100 {
 			r := reading{quiet: 2 * time.Millisecond, loaded: 2 * time.Millisecond, lag: lag}
-			if share > harmlessUpTo {
+			if p.share > harmlessUpTo {
 				r.loaded *= 2
 			}
-			if share = nextShare(share, 8, r); round > 50 {
-				least, most = min(least, share), max(most, share)
+			if p.adjust(8, r); round > 50 {
+				least, most = min(least, p.share), max(most, p.share)
 			}
 		}
 		return least, most
@@ -35,4 +35,18 @@ func TestTheShareSettlesJustBelowWhatHurts(t *testing.T) {
 		require.GreaterOrEqual(t, least, c.least, name)
 		require.LessOrEqual(t, most, c.most, name)
 	}
+}
+
+func TestOnlyTheCoresThatAStoreMayUseAreSpare(t *testing.T) {
+	const (
+		before = "cpu  9 9 9 9 9 9 9 9 0 0\ncpu0 0 0 0 0 0 0 0 0 0 0\ncpu1 5 0 0 5 0 0 0 0 0 0\ncpu32 5 0 0 5 0 0 0 0 0 0\nintr 1\n"
+		after  = "cpu  9 9 9 9 9 9 9 9 0 0\ncpu0 0 0 0 100 0 0 0 0 0 0\ncpu1 65 0 20 5 0 0 0 20 0 0\ncpu32 5 0 0 95 10 0 0 0 0 0\nintr 1\n"
+	)
+	for mask, want := range map[string]float64{"00000001,00000002": 0.5, "2": -0.25} {
+		spare, known := parseTicks(after, mask).spareSince(parseTicks(before, mask))
+		require.True(t, known)
+		require.InDelta(t, want, spare, 1e-9, mask)
+	}
+	_, known := parseTicks("", "").spareSince(parseTicks("", ""))
+	require.False(t, known)
 }

@@ -52,12 +52,19 @@ func (s *session) relayLoop() {
 // drain runs a batch, unless its caller has given up by its turn. Such batches would pile up behind a backlog, and keep
 // out the trimming that makes batches quick again.
 func (s *session) drain(caller context.Context) error {
-	return s.inTurn(func() error {
-		if caller.Err() != nil {
-			return errAbandoned
-		}
-		return s.relay(s.requireCopied)
-	})
+	outcome := make(chan error, 2)
+	go func() {
+		outcome <- s.inTurn(func() error {
+			if caller.Err() != nil {
+				return errAbandoned
+			}
+			return s.relay(func(b *batch) error {
+				outcome <- s.requireCopied(b) // a flip need not wait until the snapshot is given up
+				return nil
+			})
+		})
+	}()
+	return <-outcome
 }
 
 // trim drops the outbox entries that the target has. It is also how an idle or failing relay learns that its term is over.
@@ -88,7 +95,7 @@ func (s *session) relay(then func(*batch) error) (err error) {
 	if err != nil {
 		return err
 	}
-	if b.width = s.options.Workers; then == nil && max(b.entries, int64(s.weight)) < smallBatch && (!s.replaying() || s.throttle.isGentle()) {
+	if b.width = s.options.Workers; then == nil && max(b.entries, int64(s.weight)) < smallBatch && (!s.replaying() || s.throttle.width() <= smallWorkers) {
 		b.width = min(b.width, smallWorkers)
 	}
 	s.weight = 0

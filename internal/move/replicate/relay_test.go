@@ -161,9 +161,16 @@ func TestABackupThatPinsTheOutboxGetsItSummarized(t *testing.T) {
 	m.write(`UPDATE stock SET qty = 1; UPDATE stock SET qty = 2`)
 	m.run()
 	m.await("the pinned slot's summaries", func() bool {
-		return m.number(m.owner.app, `SELECT count(*) FROM brin_revmap_data(get_raw_page('cleave.outbox_1_0_xid_idx', 1)) WHERE pages <> '(0,0)'`) > 1
+		return m.number(m.owner.app, `SELECT count(*) FROM brin_revmap_data(get_raw_page(to_regclass('cleave.outbox_1_0_xid_idx')::text, 1)) WHERE pages <> '(0,0)'`) > 1
 	})
 	m.write(`UPDATE stock SET qty = 3 WHERE id < 100`)
+	m.requireSame()
+	for range 8 { // more rounds than it has pinned slots
+		m.write(`UPDATE stock SET qty = qty + 1`)
+		m.await("an empty slot", func() bool {
+			return m.number(m.owner.app, `SELECT pg_relation_size('cleave.outbox_1_' || last_value) FROM cleave.outbox_1_slot`) == 0
+		})
+	}
 	m.requireSame()
 }
 

@@ -119,6 +119,9 @@ func (t *table) keyIn(keys string) string {
 
 // keyInByScan is keyIn for a table whose indexes are suspended.
 func (t *table) keyInByScan(keys string) string {
+	if c := t.Key[0]; len(t.Key) == 1 && c.Exact && !c.Collated {
+		return fmt.Sprintf(`t.%s::%s IN (SELECT key::%[2]s FROM %s c)`, c.Name, c.Type, keys)
+	}
 	return fmt.Sprintf(`EXISTS (SELECT FROM %s c WHERE c.key = %s)`, keys, t.source.KeyText)
 }
 
@@ -166,8 +169,10 @@ func (t *table) tallyPiece(p piece) string {
 
 // settle uses up a table's parked changes. With a key, their rows are deleted, to be read again. With none, they are
 // applied, but for those that their page's chunk already showed.
-func (t *table) settle(indexed bool) string {
-	taken := fmt.Sprintf(`WITH taken AS (DELETE FROM cleave.parked WHERE relation = %d RETURNING *), `, t.target.OID)
+func (t *table) settle(indexed bool) string { return t.settleSome(indexed, "true") }
+
+func (t *table) settleSome(indexed bool, which string) string {
+	taken := fmt.Sprintf(`WITH taken AS (DELETE FROM cleave.parked WHERE relation = %d AND %s RETURNING *), `, t.target.OID, which)
 	if t.keyless() {
 		return byScan + t.usingKeys(taken+fmt.Sprintf(`firsts AS (SELECT array_agg(n ORDER BY n) FROM cleave.chunks WHERE relation = %[1]d), changes AS (
 			SELECT p.key, p.n FROM taken p
@@ -179,7 +184,23 @@ func (t *table) settle(indexed bool) string {
 	if indexed {
 		plan, stale = byIndex, t.keyIn("stale")
 	}
-	return plan + t.usingKeys(taken+fmt.Sprintf(`stale AS MATERIALIZED (SELECT DISTINCT key, 0 AS n FROM taken),
+	return plan + t.usingKeys(taken+fmt.Sprintf(`stale AS MATERIALIZED (SELECT DISTINCT key, 0 AS n FROM taken ORDER BY key),
 		noted AS (INSERT INTO cleave.missing (relation, key) SELECT %d, key FROM stale ORDER BY length(key), key) `, t.target.OID),
 		"stale", t.delete(stale))
+}
+
+// settleUnindexed is settle for a table whose indexes are suspended, which takes a scan of all its rows. No DELETE has parallel workers,
+// so a query finds the rows first.
+func (t *table) settleUnindexed(helpers int) string {
+	if t.keyless() || t.Confined || helpers == 0 {
+		return t.settle(false)
+	}
+	return byScan + fmt.Sprintf(`WITH taken AS (DELETE FROM cleave.parked WHERE relation = %[1]d RETURNING key)
+		INSERT INTO cleave.missing (relation, key) SELECT %[1]d, key FROM taken GROUP BY key ORDER BY length(key), key;
+		SET LOCAL max_parallel_workers_per_gather = %[2]d; SET LOCAL parallel_tuple_cost = 0; SET LOCAL enable_mergejoin = off;
+		SELECT cleave.temporary_ddl(%[3]s); SET LOCAL enable_seqscan = off; %[4]s`,
+		t.target.OID, helpers,
+		literal.Text(fmt.Sprintf(`CREATE TEMP TABLE cleave_stale ON COMMIT DROP AS SELECT t.ctid AS place FROM ONLY %s t WHERE %s`,
+			t.Name, t.keyInByScan(fmt.Sprintf(`(SELECT key FROM cleave.missing WHERE relation = %d)`, t.target.OID)))),
+		t.delete(`t.ctid = ANY (ARRAY(TABLE pg_temp.cleave_stale))`))
 }

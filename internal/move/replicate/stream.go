@@ -138,12 +138,6 @@ func (st *Stream) Drain(ctx context.Context) error {
 	return st.during(ctx, func(s *session) error { return s.drain(ctx) })
 }
 
-// Hurry runs one batch after another, until ctx ends or one fails.
-func (st *Stream) Hurry(ctx context.Context) {
-	for ctx.Err() == nil && st.Drain(ctx) == nil {
-	}
-}
-
 // SetPaused stops or resumes the copy and the relay. The outbox grows meanwhile.
 func (st *Stream) SetPaused(paused bool) { st.throttle.setPaused(paused) }
 

@@ -207,7 +207,7 @@ func (w *sweep) pair(ctx context.Context, at mark, runs [2]chan chan []byte, str
 		if at.pages[side] += w.step; side == 0 {
 			at.rows += int64(len(rows) / hashedRowBytes)
 		}
-		if at.pages[side]-due.pages[side] >= wait || len(p.waiting[side]) > mostWaiting {
+		if at.pages[side]-due.pages[side] >= wait || p.waiting(side) > mostWaiting {
 			if err := giveUp(due); err != nil {
 				return err
 			}

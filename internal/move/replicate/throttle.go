@@ -60,17 +60,11 @@ func (t *throttle) isPaused() bool {
 	return t.paused
 }
 
-func (t *throttle) isGentle() bool {
+// width is how many processes a piece of work may use that cannot be held back once it has begun.
+func (t *throttle) width() int {
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	return t.gentle
-}
-
-// isWideOpen says that the governor has found no reason to hold the work back.
-func (t *throttle) isWideOpen() bool {
-	t.mu.Lock()
-	defer t.mu.Unlock()
-	return t.share >= mostShare
+	return max(int(t.share), 1)
 }
 
 // chunkPages says how many of a table's pages one chunk may have. A chunk goes at full speed, and no statistic is to be trusted
@@ -90,17 +84,19 @@ func (t *throttle) chunkPages(chunkBytes, pageBytes int64) int64 {
 
 // most is how many chunks may run at once.
 func (t *throttle) most() int {
-	most := int(math.Ceil(t.share))
+	most := int(max(math.Round(t.share), math.Ceil(min(t.share, 1))))
 	if t.limit > 0 {
 		most = min(most, max(t.limit/mostRowsInPage, 1))
 	}
 	return most
 }
 
-func (t *throttle) idle() bool {
+func (t *throttle) idle() bool { return t.underWay() == 0 }
+
+func (t *throttle) underWay() int {
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	return t.running == 0
+	return t.running
 }
 
 // await returns once ready, which runs under the lock, says so.

@@ -235,18 +235,20 @@ func (t *table) within(sp span) string {
 	return t.keyAmong(sp.keys)
 }
 
-// rowHash covers all that is stored, generated or not. A virtual column could fail when it is read, and so could the text of a row
-// whose long values were not hashed first, by passing 1 GB.
+// rowHash covers all that is stored, generated or not. A virtual column could fail when it is read, and so could a row whose long values
+// were not hashed first, by passing 1 GB. Printing is most of the cost, so the types that are sent alike by every version are not printed.
 func (t *table) rowHash() string {
 	kept := slices.DeleteFunc(slices.Clone(t.Columns), func(c column) bool { return c.Virtual })
-	return fmt.Sprintf(`hashtextextended(concat(ROW(%s)) COLLATE "C", 0)`, list(kept, ", ", func(_ int, c column) string {
+	return fmt.Sprintf(`hash_record_extended(ROW(record_send(ROW(%s))), 0)`, list(kept, ", ", func(_ int, c column) string {
 		switch c.Type {
+		case "smallint", "integer", "bigint", "boolean", "uuid", "date", "timestamp without time zone", "timestamp with time zone":
+			return fmt.Sprintf(`t.%s::%s`, c.Name, c.Type)
 		case "bytea":
-			return fmt.Sprintf(`CASE WHEN octet_length(t.%s) > 1024 THEN sha256(t.%[1]s) ELSE t.%[1]s END`, c.Name)
-		case "text", "character varying", "json", "jsonb":
-			return fmt.Sprintf(`hashtextextended(concat(t.%s) COLLATE "C", 0), t.%[1]s IS NULL`, c.Name)
+			return fmt.Sprintf(`CASE WHEN octet_length(t.%s) > 1024 THEN sha256(t.%[1]s) ELSE t.%[1]s::bytea END`, c.Name)
+		case "text", "character varying":
+			return fmt.Sprintf(`hashtextextended(t.%s::text COLLATE "C", 0)`, c.Name)
 		}
-		return c.printed()
+		return fmt.Sprintf(`CASE WHEN num_nulls(t.%s) = 0 THEN hashtextextended(concat(%s) COLLATE "C", 0) END`, c.Name, c.printed())
 	}))
 }
 
@@ -254,7 +256,7 @@ func (s *session) compare(sp span, mayInsist bool) (*finding, error) {
 	f := &finding{readable: s.readable}
 	var plan string
 	if sp.keys != nil {
-		plan = byIndex
+		plan = byIndex + `SET LOCAL enable_indexscan = off; SELECT set_config('effective_io_concurrency', current_setting('maintenance_io_concurrency'), true); ` // which reads ahead
 	}
 	err := s.withPair(func(source, target *pgx.Conn) error {
 		err := s.inTurn(func() error {

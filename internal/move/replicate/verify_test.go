@@ -92,3 +92,14 @@ func TestASweepGoesOnFromItsMarkInAnotherMover(t *testing.T) {
 		require.Equal(t, differing, report.Differing)
 	}
 }
+
+func TestARowThatWasLeftOverCancelsOneEqual(t *testing.T) {
+	row := func(page byte) []byte { return []byte{7: 42, 11: page, 13: 1} }
+	p := newPairing()
+	p.add(0, row(1))
+	require.Equal(t, []tid{1<<16 | 1}, p.giveUp(0, 2))
+	p.add(1, append(row(8), row(9)...))
+	require.Empty(t, p.giveUp(0, 10))
+	require.Equal(t, []tid{9<<16 | 1}, p.giveUp(1, 10))
+	require.Zero(t, p.waiting(0)+p.waiting(1))
+}

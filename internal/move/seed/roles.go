@@ -92,11 +92,11 @@ func Roles(ctx context.Context, stores *store.Set, target *store.Store) error {
 	if target == stores.First() {
 		return nil
 	}
-	from, err := stores.First().Await(ctx)
+	from, err := stores.First().AwaitUp(ctx)
 	if err != nil {
 		return err
 	}
-	to, err := target.Await(ctx)
+	to, err := target.AwaitUp(ctx)
 	if err != nil {
 		return err
 	}

@@ -5,8 +5,10 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"math"
 	"slices"
 
+	"cleave/internal/commit/xact"
 	"cleave/internal/store"
 )
 
@@ -76,6 +78,11 @@ func strikeMissing(ctx context.Context, stores *store.Set, first *store.Grant, s
 			return fmt.Errorf("store %s is not in the cluster file, and may hold a group; use the whole file", missing[0])
 		}
 	}
+	for _, g := range seeded {
+		if err := forgetDeciders(ctx, g, missing); err != nil {
+			return err
+		}
+	}
 	for _, name := range missing {
 		slog.Warn("taking a store out of the cluster; it can only come back empty", "store", name)
 		if err := amendRoll(ctx, stores.First(), strikeSQL, name); err != nil {
@@ -83,6 +90,23 @@ func strikeMissing(ctx context.Context, stores *store.Set, first *store.Grant, s
 		}
 	}
 	return stores.First().Announce(ctx)
+}
+
+// forgetDeciders drops what a store keeps for the sake of others that are being taken out, since nobody will ask those again.
+func forgetDeciders(ctx context.Context, g *store.Grant, names []string) error {
+	prepared, err := xact.Prepared(ctx, g.Pool)
+	for _, p := range prepared {
+		if slices.Contains(names, p.Decider) {
+			return fmt.Errorf("store %s has transaction %s in doubt, which store %s decides; bring that back, or settle it by hand", g.Store.Name, p, p.Decider)
+		}
+	}
+	if err == nil {
+		_, err = g.Pool.Exec(ctx, `WITH others AS (
+				UPDATE cleave.decisions SET parts = array_to_string(ARRAY(SELECT string_to_table(parts, ',') EXCEPT SELECT unnest($1::text[])), ',')
+				WHERE string_to_array(parts, ',') && $1)
+			SELECT cleave.unmark(unnest($1), $2)`, names, math.MaxInt64)
+	}
+	return err
 }
 
 // CompareUpgraded records how the schema of a store that an earlier release seeded differs from the first store's.

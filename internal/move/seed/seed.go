@@ -54,28 +54,52 @@ func copySchema(ctx context.Context, c *config.Cluster, stores *store.Set, targe
 	if target.Last().State.Seeded {
 		return nil
 	}
-	return WithoutDDL(ctx, stores, func(ctx context.Context, from *store.Grant) error {
-		if err := watchForStrays(ctx, from); err != nil {
-			return err
-		}
-		script, err := dump(ctx, c, from.Primary, target.Name)
-		if err != nil {
-			return err
-		}
-		model, err := describe(ctx, stores.First(), everything)
-		if err != nil {
-			return err
-		}
-		crashpoint.Hit("seed/dumped")
-		var others sync.WaitGroup
-		defer others.Wait()
-		for _, s := range stores.All() {
-			if _, waits := waiting.Load(s); waits && s != target && s.Last().Valid() {
-				others.Go(func() { _ = install(ctx, stores.First(), s, script, model) }) // after a failure it has a turn of its own
+	for restarts := 0; ; restarts++ {
+		err := WithoutDDL(ctx, stores, func(ctx context.Context, from *store.Grant) error {
+			ctx, insist := giveWay(ctx, from)
+			if restarts >= mostRestarts {
+				_ = insist()
 			}
+			err := seedWaiting(ctx, c, stores, from, target, insist)
+			if err != nil && errors.Is(context.Cause(ctx), errGaveWay) {
+				return errGaveWay
+			}
+			return err
+		})
+		if !errors.Is(err, errGaveWay) {
+			return err
 		}
-		return install(ctx, stores.First(), target, script, model)
-	})
+		slog.Info("copying the schema again, after a migration", "to", target.Name)
+	}
+}
+
+// blueprint is what a store is seeded from.
+type blueprint struct {
+	script string
+	model  description
+	insist func() error // see giveWay
+}
+
+func seedWaiting(ctx context.Context, c *config.Cluster, stores *store.Set, from *store.Grant, target *store.Store, insist func() error) (err error) {
+	if err := watchForStrays(ctx, from); err != nil {
+		return err
+	}
+	plan := blueprint{insist: insist}
+	if plan.script, err = dump(ctx, c, from.Primary, target.Name); err != nil {
+		return err
+	}
+	if plan.model, err = describe(ctx, stores.First(), everything); err != nil {
+		return err
+	}
+	crashpoint.Hit("seed/dumped")
+	var others sync.WaitGroup
+	defer others.Wait()
+	for _, s := range stores.All() {
+		if _, waits := waiting.Load(s); waits && s != target && s.Last().Valid() {
+			others.Go(func() { _ = install(ctx, stores.First(), s, plan) }) // after a failure it has a turn of its own
+		}
+	}
+	return install(ctx, stores.First(), target, plan)
 }
 
 // DDL waits while a store is seeded, so the stores that are waiting for their turn in this process share one.
@@ -84,13 +108,13 @@ var (
 	waiting sync.Map // *store.Store
 )
 
-func install(ctx context.Context, first, target *store.Store, script string, model description) error {
+func install(ctx context.Context, first, target *store.Store, plan blueprint) error {
 	slog.Info("copying the schema", "to", target.Name)
 	stamp, err := enrol(ctx, first, target.Name)
 	if err != nil {
 		return err
 	}
-	err = restore(ctx, target.Last().Primary, target.Name, stamp, script, model)
+	err = restore(ctx, target.Last().Primary, target.Name, stamp, plan)
 	if _, unfit := errors.AsType[*UnfitError](err); unfit {
 		return errors.Join(err, amendRoll(ctx, first, withdrawSQL, target.Name))
 	} else if err != nil {
@@ -112,7 +136,7 @@ func watchForStrays(ctx context.Context, first *store.Grant) error {
 }
 
 // restore runs the script, sees that the result has the facts of the model, and marks the store seeded, in one transaction.
-func restore(ctx context.Context, to *store.Primary, name, stamp, script string, model description) error {
+func restore(ctx context.Context, to *store.Primary, name, stamp string, plan blueprint) error {
 	conn, err := to.Connect(ctx)
 	if err != nil {
 		return err
@@ -135,21 +159,24 @@ func restore(ctx context.Context, to *store.Primary, name, stamp, script string,
 		if _, err := tx.Exec(ctx, asReplica+catalogedit.MakeInert+`; `+unconverted); err != nil {
 			return err
 		}
-		if _, err := tx.Exec(ctx, script); sqlstate.IsRefusal(err) {
+		if _, err := tx.Exec(ctx, plan.script); sqlstate.IsRefusal(err) {
 			return &UnfitError{name, fmt.Errorf("it refused the first store's schema: %w", err)}
 		} else if err != nil {
 			return err
 		}
 		if _, err := tx.Exec(ctx, `RESET ALL; `+asReplica+catalogedit.Revive+`; SELECT cleave.watch_ddl(); SELECT cleave.reconcile()`+
-			`; INSERT INTO cleave.split DEFAULT VALUES; SELECT cleave.guard_setval(), cleave.witness_all()`); err != nil {
+			`; INSERT INTO cleave.split DEFAULT VALUES; SELECT cleave.guard_setval(), cleave.refuse_unwatched_ddl(), cleave.witness_all()`); err != nil {
 			return err
 		}
 		copied, err := describeIn(ctx, tx, name, everything)
 		if err != nil {
 			return err
 		}
-		if findings := model.differences(copied, false); findings != nil {
+		if findings := plan.model.differences(copied, false); findings != nil {
 			return &UnfitError{name, fmt.Errorf("its schema would not mean the same: %s", strings.Join(abridged(findings, name), "; "))}
+		}
+		if err := plan.insist(); err != nil {
+			return err
 		}
 		_, err = tx.Exec(ctx, `WITH seeded AS (UPDATE cleave.meta SET seeded = true, stamp = $1, version = version + 1) SELECT pg_notify('cleave', '')`, stamp)
 		return err

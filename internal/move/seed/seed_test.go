@@ -157,6 +157,21 @@ func TestSeedingWaitsForARoutersDDL(t *testing.T) {
 	require.Equal(t, "late", text(t, second, `SELECT 'late'::regclass::text`))
 }
 
+func TestSeedingGivesWayToARoutersDDL(t *testing.T) {
+	c, stores, first, second := start(t)
+	require.NoError(t, seed.Roles(t.Context(), stores, stores.All()[1]))
+	exec(t, second, `BEGIN; SELECT FROM cleave.meta FOR UPDATE`) // which holds the seeding up after its dump
+	seeded := make(chan error)
+	go func() { seeded <- seed.Store(t.Context(), c, stores, stores.All()[1]) }()
+	require.Eventually(t, func() bool {
+		return text(t, second, `SELECT count(*)::text FROM pg_locks WHERE NOT granted`) != "0"
+	}, time.Minute, 5*time.Millisecond)
+	exec(t, first, `SET lock_timeout = '1min'; SELECT pg_advisory_xact_lock_shared(hashtextextended('cleave ddl', 0)); CREATE TABLE late ()`)
+	exec(t, second, `COMMIT`)
+	require.NoError(t, <-seeded)
+	require.Equal(t, "late", text(t, second, `SELECT 'late'::regclass::text`))
+}
+
 func TestDirectDDLBeforeTheSplitIsNotStrayWhileRoutersAreKeptOut(t *testing.T) {
 	_, stores, first, _ := start(t)
 	require.NoError(t, seed.WithoutDDL(t.Context(), stores, func(ctx context.Context, _ *store.Grant) error { // as by a backup

@@ -76,8 +76,8 @@ func NewRecorder() *Recorder {
 }
 
 // Statement counts a statement that has run, unless it could run in any store. Temporary names the session's temporary
-// relations.
-func (r *Recorder) Statement(tx *Transaction, application string, plan *analyze.Plan, temporary []string) {
+// relations. It says whether this is the first of its shape for a while.
+func (r *Recorder) Statement(tx *Transaction, application string, plan *analyze.Plan, temporary []string) (first bool) {
 	usesTemporary := slices.ContainsFunc(plan.Missing, func(name string) bool { return slices.Contains(temporary, name) })
 	var only *catalog.Relation
 	several := false
@@ -92,6 +92,7 @@ func (r *Recorder) Statement(tx *Transaction, application string, plan *analyze.
 	tx.temporary = tx.temporary || plan.Temp || usesTemporary
 	if several || only != nil && (plan.Advisory || plan.Temp || plan.Unknown || plan.State.Unlike(false) != "" || plan.State.RowVersion) {
 		r.count(key{application: application, plan: plan, temporary: usesTemporary}, func() Pattern {
+			first = true
 			return Pattern{
 				Shape: shapeOf(plan), Path: plan.Path,
 				Reads: names(plan.Reads), Writes: names(slices.Concat(plan.Writes, plan.Locks)),
@@ -99,6 +100,7 @@ func (r *Recorder) Statement(tx *Transaction, application string, plan *analyze.
 			}
 		})
 	}
+	return first
 }
 
 func shapeOf(plan *analyze.Plan) string {

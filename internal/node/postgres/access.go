@@ -4,9 +4,11 @@ import (
 	"errors"
 	"fmt"
 	"strings"
+	"syscall"
 
 	"cleave/internal/base/config"
 	"cleave/internal/base/secret"
+	"cleave/internal/base/sleep"
 	"cleave/internal/store"
 )
 
@@ -25,8 +27,8 @@ func (s *Server) writeAccess(open bool) error {
 	return writeFile(s.path("pg_hba.conf"), rules)
 }
 
-func (s *Server) writePassFile(path string) error {
-	return writeFile(path, fmt.Sprintf("*:*:*:%s:%s\n", config.SystemUser, s.cluster.Secret.Password()))
+func (s *Server) writePassFile(path string, upstream *Upstream) error {
+	return writeFile(path, fmt.Sprintf("*:*:*:%s:%s\n", config.SystemUser, upstream.password))
 }
 
 // streamPassFile is where the WAL receiver finds its password in one term. Removing the file shuts every new receiver
@@ -46,7 +48,27 @@ func (s *Server) writeCertificates() error {
 		return err
 	}
 	certificate, key, errOwn := secret.PEM(own)
-	cluster, _, errCluster := secret.PEM(s.cluster.Secret.TLS().Certificates[0])
-	return errors.Join(errOwn, errCluster,
-		writeFile(s.path("cluster.pem"), string(cluster)), writeFile(s.path("server.pem"), string(certificate)+string(key)))
+	return errors.Join(errOwn, s.writeAuthorities(), writeFile(s.path("server.pem"), string(certificate)+string(key)))
+}
+
+func (s *Server) writeAuthorities() error {
+	return writeFile(s.path("cluster.pem"), string(s.cluster.Secrets().Authorities()))
+}
+
+// followSecrets keeps PostgreSQL's idea of the routers' certificates up to date.
+func (p *Process) followSecrets(edited <-chan struct{}) {
+	for {
+		select {
+		case <-p.exited.Done():
+			return
+		case <-edited:
+		}
+		next := p.server.cluster.Edited()
+		if p.State().Answers == 0 || p.server.writeAuthorities() != nil { // a postmaster that has not answered yet would die of a signal
+			sleep.For(p.exited, pauseCheck)
+			continue
+		}
+		edited = next
+		p.signal(syscall.SIGHUP)
+	}
 }

@@ -109,7 +109,7 @@ func (s *Server) Spare(system uint64) error {
 // Init creates a new, empty database.
 func (s *Server) Init(ctx context.Context) error {
 	return s.build(func(dir string) error {
-		if err := errors.Join(writeFile(s.path("founding"), ""), writeFile(s.path("password"), s.cluster.Secret.Password())); err != nil {
+		if err := errors.Join(writeFile(s.path("founding"), ""), writeFile(s.path("password"), s.cluster.Secrets().InUse.Password())); err != nil {
 			return err
 		}
 		defer os.Remove(s.path("password"))
@@ -168,6 +168,7 @@ func (s *Server) Discard() error {
 // Clone copies the primary's data. Any old data stays until the copy is whole.
 func (s *Server) Clone(ctx context.Context, from *Upstream) error {
 	tablespaces, err := from.tablespaces(ctx)
+	err = errors.Join(err, s.writePassFile(s.path("pgpass"), from))
 	options := []string{"-d", s.copyConninfo(from), "--slot", from.slot, "--no-password", "--checkpoint=fast", "--no-sync", "--no-manifest"}
 	for _, t := range tablespaces {
 		if err = errors.Join(err, os.RemoveAll(t.staging())); !exists(s.data) {
@@ -188,6 +189,9 @@ func (s *Server) Clone(ctx context.Context, from *Upstream) error {
 func (s *Server) Rewind(ctx context.Context, from *Upstream) error {
 	// Until its first checkpoint, a primary's control file names the old timeline, and pg_rewind believes it.
 	if err := execOnPrimary(ctx, s.cluster, from.addr, from.Term, `CHECKPOINT`); err != nil {
+		return err
+	}
+	if err := s.writePassFile(s.path("pgpass"), from); err != nil {
 		return err
 	}
 	return s.build(func(dir string) error {
@@ -214,7 +218,7 @@ func (s *Server) copyConninfo(from *Upstream) string {
 // build has fill make a data directory, and puts it in place once it is on disk. So the data is always whole.
 func (s *Server) build(fill func(dir string) error, cloned ...tablespace) error {
 	dir := s.path("building")
-	if err := errors.Join(os.RemoveAll(dir), s.writePassFile(s.path("pgpass"))); err != nil {
+	if err := os.RemoveAll(dir); err != nil {
 		return err
 	}
 	defer os.RemoveAll(dir)

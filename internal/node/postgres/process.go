@@ -38,8 +38,9 @@ type Process struct {
 	system uint64
 	keeper *os.File // see hideDeath
 
-	stopping    atomic.Bool // the postmaster has been told to end every session
-	stuckBefore bool        // see PassStuckBackends
+	stopping                atomic.Bool // the postmaster has been told to end every session
+	lacksKeeper, keepsSlots atomic.Bool
+	stuckBefore             bool // see PassStuckBackends
 }
 
 // Start runs PostgreSQL, and does not wait for it to accept connections. It streams from upstream or, if that is nil,
@@ -49,15 +50,23 @@ func (s *Server) Start(ctx context.Context, has Contents, upstream *Upstream) (*
 	if err != nil {
 		return nil, err
 	}
+	edited := s.cluster.Edited()
 	if err := s.prepareStart(c, has.End.Timeline, upstream); err != nil {
 		return nil, err
 	}
 	if err := s.keepUnlogged(upstream == nil && c.resting()); err != nil {
 		return nil, err
 	}
+	if err := s.copyKeeper(ctx, upstream); err != nil {
+		slog.Warn("cannot copy the slot from which a new primary makes the logical ones", "error", err)
+	}
 	settings := s.standbyLimits(c)
-	if upstream == nil { // without hot standby the limits may be lower than they were
-		settings = map[string]string{"hot_standby": "off", "recovery_target_timeline": fmt.Sprint(has.End.Timeline)}
+	if upstream == nil {
+		// Without hot standby the limits may be lower than they were, but from version 16 there can be no logical slot.
+		if slots, _ := os.ReadDir(filepath.Join(s.data, "pg_replslot")); len(slots) == 0 {
+			settings = map[string]string{"hot_standby": "off"}
+		}
+		settings["recovery_target_timeline"] = fmt.Sprint(has.End.Timeline)
 	}
 	cmd := s.command(context.Background(), "postgres", s.arguments(settings)...)
 	cmd.Stderr = os.Stderr
@@ -77,6 +86,7 @@ func (s *Server) Start(ctx context.Context, has Contents, upstream *Upstream) (*
 		return nil, err
 	}
 	go p.killIfPaused()
+	go p.followSecrets(edited)
 	if upstream != nil {
 		go p.followLog(s.log, has.End)
 	}
@@ -128,7 +138,7 @@ func (p *Process) killIfPaused() {
 func (s *Server) streamFrom(upstream *Upstream) error {
 	err := s.revokeStreaming()
 	if err == nil && upstream != nil {
-		err = s.writePassFile(s.streamPassFile(upstream.Term))
+		err = s.writePassFile(s.streamPassFile(upstream.Term), upstream)
 	}
 	return errors.Join(err, s.writeSettings(upstream))
 }
@@ -146,6 +156,11 @@ func (p *Process) signal(sig syscall.Signal) { _ = p.cmd.Process.Signal(sig) }
 func (p *Process) StreamFrom(upstream *Upstream) error {
 	defer p.signal(syscall.SIGHUP)
 	return p.server.streamFrom(upstream)
+}
+
+// RenewPassword follows a Reserve by a standby that has been told to stream from that upstream.
+func (p *Process) RenewPassword(upstream *Upstream) error {
+	return p.server.writePassFile(p.server.streamPassFile(upstream.Term), upstream)
 }
 
 // Admit lets in users other than the system user. PostgreSQL must have answered before.
@@ -210,7 +225,9 @@ func (p *Process) Promote(ctx context.Context, end wal.Position, term uint32) er
 	if got := p.State().Position; got.Timeline != term || history.Start().LSN < end.LSN {
 		return &PromotionError{end, wal.Position{Timeline: got.Timeline, LSN: history.Start().LSN}, term}
 	}
-	p.startHeartbeat()
+	if p.startHeartbeat(); p.server.replicated() {
+		go p.leadSlots()
+	}
 	p.mendSequences(ctx, end)
 	return nil
 }

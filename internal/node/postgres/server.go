@@ -75,7 +75,7 @@ func (s *Server) take(ctx context.Context) error {
 	if s.Full() {
 		return nil // the node can still report its log, and it writes these files before each start
 	}
-	return errors.Join(s.writeCertificates(), s.writePassFile(s.path("pgpass")), s.checkSettings(ctx))
+	return errors.Join(s.writeCertificates(), s.checkSettings(ctx))
 }
 
 // Close gives the directory up.

@@ -24,6 +24,9 @@ type Upstream struct {
 	// slot has the term in its name and is made only on that term's primary. So a standby cannot stream from the same
 	// address in another term.
 	slot string
+	// password is the one that last opened it.
+	password  string
+	hasKeeper bool // when last asked
 }
 
 const slotPrefix = "cleave_term_"
@@ -31,7 +34,7 @@ const slotPrefix = "cleave_term_"
 // Upstream names the primary of a term.
 func (s *Server) Upstream(n config.Node, term uint32) *Upstream {
 	slot := fmt.Sprintf("%s%d_%08x", slotPrefix, term, crc32.ChecksumIEEE([]byte(s.node.Name)))
-	return &Upstream{Term: term, cluster: s.cluster, addr: n.Postgres, slot: slot}
+	return &Upstream{Term: term, cluster: s.cluster, addr: n.Postgres, slot: slot, password: s.cluster.Secrets().InUse.Password()}
 }
 
 // conninfo names a password file, because PostgreSQL logs primary_conninfo when it changes.
@@ -70,6 +73,7 @@ func (u *Upstream) Reserve(ctx context.Context, evict bool) (Offer, error) {
 		return Offer{}, err
 	}
 	defer conn.Close(ctx)
+	u.password = conn.Config().Password
 	if err := requireTimeline(ctx, conn, u.Term); err != nil {
 		return Offer{}, err
 	}
@@ -83,6 +87,7 @@ func (u *Upstream) Reserve(ctx context.Context, evict bool) (Offer, error) {
 			(SELECT name FROM pg_ls_waldir() WHERE name ~ '^[0-9A-F]{24}$' ORDER BY substr(name, 9) COLLATE "C" LIMIT 1)
 		FROM pg_control_system()`, wal.HistoryFile(u.Term)).
 		QueryRow(func(row pgx.Row) error { return row.Scan(&offer.System, &history, &oldest) })
+	batch.Queue(`SELECT EXISTS (SELECT` + fromKeeper + `)`).QueryRow(func(row pgx.Row) error { return row.Scan(&u.hasKeeper) })
 	if err := conn.SendBatch(ctx, batch).Close(); err != nil {
 		return Offer{}, err
 	}
@@ -127,6 +132,15 @@ func requireTimeline(ctx context.Context, conn *pgx.Conn, term uint32) error {
 	return nil
 }
 
+// Password returns the one that opens a running node now.
+func Password(ctx context.Context, c *config.Cluster, n config.Node) (string, error) {
+	cc, err := sessionConfig(c, n.Postgres, "postgres")
+	if err != nil {
+		return "", err
+	}
+	return store.Password(ctx, cc)
+}
+
 func connect(ctx context.Context, c *config.Cluster, addr string) (*pgx.Conn, error) {
 	return connectTo(ctx, c, addr, "postgres")
 }
@@ -145,6 +159,7 @@ func sessionConfig(c *config.Cluster, addr, database string) (*pgx.ConnConfig, e
 	if err != nil {
 		return nil, err
 	}
+	store.UseSecrets(&cc.Config, c)
 	cc.Database, cc.ConnectTimeout = database, 5*time.Second
 	cc.RuntimeParams = map[string]string{
 		"application_name": "cleave node", "search_path": "pg_catalog", "synchronous_commit": "on", "jit": "off",

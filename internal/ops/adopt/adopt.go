@@ -65,6 +65,9 @@ func Init(ctx context.Context, databaseURL, path string, layout config.Layout) (
 	c.Database, c.SecretFile = db.name, secretFile
 	for i := range c.Stores {
 		c.Stores[i].Text = db.text // or text would sort differently after a move
+		if db.logical {            // or its feeds could not follow a flip
+			c.Stores[i].Settings = map[string]string{"wal_level": "logical"}
+		}
 	}
 	warnings := db.warnings()
 	if size := db.poolSize(len(c.Routers)); size < pool.Size(c) {
@@ -154,6 +157,7 @@ type database struct {
 	version   int
 	standby   bool
 	superuser bool
+	logical   bool // wal_level
 	prepared  int
 	slots     int      // max_connections
 	notSCRAM  []string // roles that can log in but have no SCRAM password
@@ -169,13 +173,14 @@ func inspect(ctx context.Context, login *pgx.ConnConfig) (database, error) {
 	}
 	defer conn.Close(ctx)
 	err = conn.QueryRow(ctx, `SELECT current_database(), current_setting('server_version_num')::int / 10000, pg_is_in_recovery(),
-		current_setting('is_superuser')::bool, current_setting('max_prepared_transactions')::int, current_setting('max_connections')::int`).
-		Scan(&db.name, &db.version, &db.standby, &db.superuser, &db.prepared, &db.slots)
+		current_setting('is_superuser')::bool, current_setting('max_prepared_transactions')::int, current_setting('max_connections')::int,
+		current_setting('wal_level') = 'logical'`).
+		Scan(&db.name, &db.version, &db.standby, &db.superuser, &db.prepared, &db.slots, &db.logical)
 	if err == nil {
 		err = conn.QueryRow(ctx, store.TextSQL).Scan(&db.text)
 	}
 	if err == nil {
-		err = store.CheckUnpublished(ctx, conn)
+		_, err = store.CheckUnpublished(ctx, conn)
 	}
 	if err == nil {
 		err = store.CheckGrants(ctx, conn)

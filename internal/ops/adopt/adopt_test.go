@@ -49,9 +49,9 @@ func TestARefusedInitLeavesNoFile(t *testing.T) {
 	even.Nodes = 2
 	_, err := adopt.Init(t.Context(), server.DSN, filepath.Join(dir, "cluster.yaml"), even)
 	require.ErrorContains(t, err, "use an odd number")
-	_, err = pgtest.Connect(t, server.DSN).Exec(t.Context(), `CREATE PUBLICATION feed FOR ALL TABLES`)
+	_, err = pgtest.Connect(t, server.DSN).Exec(t.Context(), `CREATE PUBLICATION feed FOR ALL TABLES; CREATE ROLE plain LOGIN PASSWORD 'pw'`)
 	require.NoError(t, err)
-	_, err = adopt.Init(t.Context(), server.DSN, filepath.Join(dir, "cluster.yaml"), layout)
+	_, err = adopt.Init(t.Context(), server.DSN+"&user=plain&password=pw", filepath.Join(dir, "cluster.yaml"), layout)
 	require.ErrorContains(t, err, "publication feed is FOR ALL TABLES")
 	left, err := os.ReadDir(dir)
 	require.NoError(t, err)

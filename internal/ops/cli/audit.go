@@ -19,7 +19,7 @@ func init() { commands = append(commands, auditCommand) }
 
 // unaudited are the commands that change no cluster, or that run a process. Every other command is an action.
 var unaudited = []string{
-	"audit", "config", "crossings", "dashboard", "dev", "init", "list", "restore", "show", "status", "suggest", "transactions", "version",
+	"audit", "config", "crossings", "dashboard", "dev", "init", "list", "restore", "show", "status", "suggest", "transactions", "trial", "version",
 	"control", "coordinator", "mover", "node", "router", "run",
 }
 

@@ -21,6 +21,7 @@ func controlCommand(a *app) *cobra.Command {
 	return a.roleCommand(config.RoleControl, short, func(ctx context.Context, r role) error {
 		r.Handle("GET /", dashboard.Start(ctx, r.cluster, r.Control))
 		var m member.Member
+		r.Reports(m.Secrets)
 		r.Ready(func(ctx context.Context) error {
 			if !m.Voting() {
 				return errors.New("it has no vote yet, or no leader")

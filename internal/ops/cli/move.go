@@ -183,10 +183,14 @@ func finishCommand(a *app) *cobra.Command {
 }
 
 func confirmFinish(cmd *cobra.Command, name, from string) error {
+	return confirm(cmd, fmt.Sprintf("This deletes the copy of %s in %s, and `cleave reverse` will no longer work.", name, from))
+}
+
+func confirm(cmd *cobra.Command, warning string) error {
 	if yes, _ := cmd.Flags().GetBool("yes"); yes || !term.IsTerminal(int(os.Stdin.Fd())) {
 		return nil
 	}
-	fmt.Fprintf(os.Stderr, "This deletes the copy of %s in %s, and `cleave reverse` will no longer work. Go ahead? [y/N] ", name, from)
+	fmt.Fprint(os.Stderr, warning, " Go ahead? [y/N] ")
 	reply := make(chan string, 1)
 	go func() {
 		line, _ := bufio.NewReader(os.Stdin).ReadString('\n')

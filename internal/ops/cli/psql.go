@@ -48,13 +48,17 @@ func runPsql(ctx context.Context, c *config.Cluster, s *store.Store, options []s
 	if err != nil {
 		return err
 	}
-	address, err := g.URL(c, c.Stores[s.Index])
+	address, err := g.URL(c, s.Config)
+	if err != nil {
+		return err
+	}
+	password, err := store.Password(ctx, g.ConnConfig())
 	if err != nil {
 		return err
 	}
 	// Ctrl-C cancels psql's statement, and must not end psql.
 	psql := exec.CommandContext(context.WithoutCancel(ctx), filepath.Join(string(bin), "psql"), append([]string{"--dbname", address}, options...)...)
-	psql.Env = append(os.Environ(), "PGPASSWORD="+g.ConnConfig().Password)
+	psql.Env = append(os.Environ(), "PGPASSWORD="+password)
 	psql.Stdin, psql.Stdout, psql.Stderr = os.Stdin, os.Stdout, os.Stderr
 	return psql.Run()
 }

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"strings"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -112,7 +113,7 @@ func restoreCommand(a *app) *cobra.Command {
 				return err
 			}
 			return a.print(cmd, r.Point, func(w io.Writer) {
-				fmt.Fprintf(w, "Restored %v. Start the cluster once all of %v are at %s.\n", names, all, r.Name)
+				fmt.Fprintf(w, "Restored %s. Start the cluster once all of %s are at %s.\n", strings.Join(names, ", "), strings.Join(all, ", "), r.Name)
 				fmt.Fprintln(w, "Then repeat the `cleave move` of each group that was moving or reversible.")
 			})
 		},
@@ -133,7 +134,7 @@ func pgbackrestCommand(a *app) *cobra.Command {
 			if err != nil {
 				return err
 			}
-			options, err := recovery.Login(c, args[0])
+			options, err := recovery.Login(cmd.Context(), c, args[0])
 			if err != nil {
 				return err
 			}

@@ -23,9 +23,8 @@ type app struct {
 	configPath string
 	json       bool
 
-	// Inside a router, these stand in for the cluster file and the person at the terminal.
 	loaded *config.Cluster
-	caller *order.Order
+	caller *order.Order // inside a router, stands in for the person at the terminal
 }
 
 var commands []func(*app) *cobra.Command
@@ -65,12 +64,17 @@ func (a *app) root() *cobra.Command {
 
 func (a *app) cluster() (*config.Cluster, error) {
 	if a.loaded != nil {
-		return a.loaded, nil
+		return a.loaded.Latest(), nil
 	}
 	if a.configPath == "" {
 		return nil, errors.New("name the cluster file with --config or CLEAVE_CONFIG")
 	}
-	return config.Load(a.configPath)
+	c, err := config.Load(a.configPath)
+	if err == nil {
+		c.Watch(context.Background(), a.configPath)
+		a.loaded = c
+	}
+	return c, err
 }
 
 // print writes value as JSON if that was asked for, and otherwise lets text write it for people.

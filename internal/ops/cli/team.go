@@ -19,7 +19,7 @@ import (
 // teamCommands are those that a group's team may give through a router. The first argument of each is the group.
 var teamCommands = []func(*app) *cobra.Command{
 	checkCommand, moveCommand, flipCommand, reverseCommand, verifyCommand, finishCommand, abortCommand,
-	pauseCommand, resumeCommand, throttleCommand, feedsCommand,
+	pauseCommand, resumeCommand, throttleCommand, feedsCommand, trialCommand,
 }
 
 // administratorFlags can harm other teams.

@@ -3,7 +3,6 @@ package dev
 import (
 	"cmp"
 	"crypto/rand"
-	"encoding/base64"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -11,11 +10,11 @@ import (
 	"path/filepath"
 	"slices"
 
-	"github.com/xdg-go/scram"
 	"go.yaml.in/yaml/v4"
 
 	"cleave/internal/base/config"
 	"cleave/internal/base/secret"
+	"cleave/internal/pg/auth"
 	"cleave/internal/pg/pgbin"
 )
 
@@ -89,7 +88,7 @@ func create(dir string, o Options) (c *Cluster, err error) {
 		return nil, err
 	}
 	c.state.Shape, c.state.DataDir = shape, c.chooseDataDir()
-	if c.state.Verifier, err = verifier(c.state.Password, rand.Text()); err != nil {
+	if c.state.Verifier, err = auth.Verifier(c.state.Password, rand.Text()); err != nil {
 		return nil, err
 	}
 	c.Config = shape.layout(c.state.DataDir).Cluster()
@@ -174,15 +173,4 @@ func letThrough(dir string) error {
 		return err
 	}
 	return os.Chmod(dir, info.Mode()|0o011)
-}
-
-// verifier returns a password's stored form. A router's logins need the same one, salt included, in every store.
-func verifier(password, salt string) (string, error) {
-	client, err := scram.SHA256.NewClient(User, password, "")
-	if err != nil {
-		return "", err
-	}
-	stored, err := client.GetStoredCredentialsWithError(scram.KeyFactors{Salt: salt, Iters: 4096})
-	encode := base64.StdEncoding.EncodeToString
-	return fmt.Sprintf("SCRAM-SHA-256$%d:%s$%s:%s", stored.Iters, encode([]byte(stored.Salt)), encode(stored.StoredKey), encode(stored.ServerKey)), err
 }

@@ -12,6 +12,7 @@ import (
 
 	"cleave/internal/base/config"
 	"cleave/internal/base/secret"
+	"cleave/internal/pg/auth"
 )
 
 // Spread returns the file of a new cluster on the given hosts, which should come strongest first.
@@ -165,7 +166,7 @@ func createPart(dir string, file *config.Cluster, host string) (*Cluster, error)
 // shareLogin sets a password and a verifier on which all machines agree. The password, if empty, comes from the secret.
 func (c *Cluster) shareLogin(password string) (err error) {
 	c.state.Password = cmp.Or(password, c.Config.Secret.DevPassword())
-	c.state.Verifier, err = verifier(c.state.Password, c.Config.Secret.DevSalt())
+	c.state.Verifier, err = auth.Verifier(c.state.Password, c.Config.Secret.DevSalt())
 	return err
 }
 

@@ -72,7 +72,7 @@ func (t *Taker) take(ctx context.Context) (Point, error) {
 		if info, err := t.repo.stanza(t.stanzaOf(s)).Info(ctx); err != nil {
 			return Point{}, err
 		} else if len(info.Backups) == 0 {
-			return Point{}, fmt.Errorf("store %s has no backup in stanza %s yet; its primary's log says if one has failed", s.Name, t.stanzaOf(s))
+			return Point{}, fmt.Errorf("store %s has no backup in stanza %s yet; an external store's is yours to take, and a managed primary's log says if one has failed", s.Name, t.stanzaOf(s))
 		}
 	}
 	p, err := t.mark(marking, used)
@@ -90,7 +90,7 @@ func (t *Taker) take(ctx context.Context) (Point, error) {
 }
 
 func (t *Taker) stanzaOf(s *store.Store) string {
-	return t.cluster.Archive.StanzaOf(t.cluster.Stores[s.Index])
+	return t.cluster.Archive.StanzaOf(s.Config)
 }
 
 // A writer puts a point into one store's log.

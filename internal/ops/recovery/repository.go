@@ -7,7 +7,10 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"os"
 	"path"
+	"path/filepath"
+	"regexp"
 	"slices"
 	"strconv"
 	"strings"
@@ -16,6 +19,7 @@ import (
 	"cleave/internal/base/config"
 	"cleave/internal/node/wal"
 	"cleave/internal/pg/pgbackrest"
+	"cleave/internal/pg/pgbin"
 )
 
 // nameLayout makes a point's name of its time.
@@ -26,6 +30,8 @@ type Point struct {
 	Name   string    `json:"name"`
 	Time   time.Time `json:"time"`
 	Stores []Place   `json:"stores"` // the first store first
+
+	file []string // what repo-get takes for it
 }
 
 // Place is where a point is in one store's log.
@@ -40,7 +46,8 @@ type Place struct {
 // label is the point's name in PostgreSQL.
 func (p Point) label() string { return "cleave-" + p.Name }
 
-// Repository has one cluster's points, each as a file beside pgBackRest's own. A point is put there once it can be restored.
+// Repository has one cluster's points, each as a file in the first store's archive. A point is put there once it can be restored.
+// The file is named after a segment of the log, as PostgreSQL's own notes of backups are, and so it expires with that.
 type Repository struct {
 	options pgbackrest.Options
 	name    string
@@ -54,19 +61,31 @@ func Open(c *config.Cluster, name string) (Repository, error) {
 	return Repository{pgbackrest.New(c.Archive.PGBackRest), name}, nil
 }
 
-func (r Repository) path(point string) string { return path.Join("cleave", r.name, point) }
+// ending follows the segment and the point in a file's name.
+func (r Repository) ending() string { return "." + r.name + ".cleave" }
 
 func (r Repository) stanza(name string) pgbackrest.Options { return r.options.With("stanza", name) }
 
 // List returns the points' names and times, oldest first.
 func (r Repository) List(ctx context.Context) ([]Point, error) {
-	out, err := r.options.Run(ctx, "repo-ls", "--sort=asc", r.path(""))
+	out, err := r.options.Run(ctx, "repo-ls", "--recurse", "--filter="+regexp.QuoteMeta(r.ending())+"$", "archive")
 	points := []Point{}
-	for name := range strings.FieldsSeq(string(out)) {
+	for file := range strings.FieldsSeq(string(out)) {
+		_, name, _ := strings.Cut(strings.TrimSuffix(path.Base(file), r.ending()), ".")
 		if at, err := time.Parse(nameLayout, name); err == nil {
-			points = append(points, Point{Name: name, Time: at})
+			points = append(points, Point{Name: name, Time: at, file: []string{path.Join("archive", file)}})
 		}
 	}
+	folder := path.Join("cleave", r.name) // where store format 6 kept them
+	if err == nil {
+		out, err = r.options.Run(ctx, "repo-ls", folder)
+	}
+	for name := range strings.FieldsSeq(string(out)) {
+		if at, err := time.Parse(nameLayout, name); err == nil {
+			points = append(points, Point{Name: name, Time: at, file: []string{"--raw", path.Join(folder, name)}})
+		}
+	}
+	slices.SortFunc(points, func(a, b Point) int { return a.Time.Compare(b.Time) })
 	return points, err
 }
 
@@ -82,7 +101,7 @@ func (r Repository) Find(ctx context.Context, wanted string) (Point, error) {
 	until, err := time.Parse(time.RFC3339, wanted)
 	for _, p := range slices.Backward(points) {
 		if wanted == "latest" || wanted == p.Name || err == nil && !p.Time.After(until) {
-			text, err := r.options.Run(ctx, "repo-get", "--raw", r.path(p.Name))
+			text, err := r.options.Run(ctx, append([]string{"repo-get"}, p.file...)...)
 			if err == nil {
 				err = json.Unmarshal(text, &p)
 			}
@@ -94,20 +113,16 @@ func (r Repository) Find(ctx context.Context, wanted string) (Point, error) {
 }
 
 func (r Repository) put(ctx context.Context, p Point) error {
-	text, err := json.Marshal(p)
-	if err == nil {
-		_, err = r.options.Feed(ctx, text, "repo-put", "--raw", r.path(p.Name))
+	dir, err := os.MkdirTemp("", "cleave-point-")
+	if err != nil {
+		return err
 	}
-	return err
-}
-
-// forgetBefore removes the points whose backups have expired.
-func (r Repository) forgetBefore(ctx context.Context, oldest time.Time) error {
-	points, err := r.List(ctx)
-	for _, p := range points {
-		if err == nil && p.Time.Before(oldest) {
-			_, err = r.options.Run(ctx, "repo-rm", r.path(p.Name))
-		}
+	defer os.RemoveAll(dir)
+	first := p.Stores[0]
+	file := filepath.Join(dir, first.Segment+"."+p.Name+r.ending())
+	text, err := json.Marshal(p)
+	if err = errors.Join(err, os.WriteFile(file, text, 0o600), pgbin.Own(dir), pgbin.Own(file)); err == nil {
+		_, err = r.stanza(first.Stanza).Run(ctx, "archive-push", "--no-archive-async", "--reset-archive-push-queue-max", "--reset-pg1-host", file)
 	}
 	return err
 }

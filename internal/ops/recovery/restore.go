@@ -86,6 +86,7 @@ func (r *Restorer) incarnation() string {
 func (r *Restorer) adoptSQL() string {
 	return fmt.Sprintf(`UPDATE cleave.roll SET stamp = md5(stamp || %[1]s); `+
 		`UPDATE cleave.meta SET token = %[2]s, stamp = CASE WHEN first OR stamp = '' THEN stamp ELSE md5(stamp || %[1]s) END; `+
+		`DO $$ BEGIN IF (SELECT format > 6 FROM cleave.meta) THEN UPDATE cleave.meta SET other_token = NULL, key = DEFAULT; END IF; END $$; `+
 		`UPDATE cleave.restore_points SET tried = DEFAULT, made = NULL, restored = %[1]s`,
 		literal.Text(r.incarnation()), literal.Text(r.cluster.Secret.Token()))
 }

@@ -63,37 +63,40 @@ func KeepPoints(ctx context.Context, c *config.Cluster) {
 		if pointTime.WithLabelValues(c.Archive.Name).Set(made); !due {
 			return nil
 		}
-		if _, err := t.Take(ctx); err != nil {
-			return err
-		}
-		first, err := t.repo.stanza(t.stanzaOf(stores.First())).Info(ctx) // which every point needs
-		if err != nil || len(first.Backups) == 0 {
-			return err
-		}
-		return t.repo.forgetBefore(ctx, time.Unix(first.Backups[0].Timestamp.Stop, 0))
+		_, err = t.Take(ctx)
+		return err
 	})
 }
 
 // Login returns the options with which pgBackRest can back up a node of this machine.
-func Login(c *config.Cluster, name string) (pgbackrest.Options, error) {
+func Login(ctx context.Context, c *config.Cluster, name string) (pgbackrest.Options, error) {
 	sc, i, err := node.Find(c, name)
 	if err != nil {
 		return nil, err
 	}
+	password := c.Secrets().InUse.Password()
+	if len(c.Secrets().Accepted()) > 1 {
+		if password, err = postgres.Password(ctx, c, sc.Nodes[i]); err != nil {
+			return nil, err
+		}
+	}
 	_, err = Open(c, c.Archive.Name)
-	return append(postgres.Archiver(c, sc, sc.Nodes[i]), "PGPASSWORD="+c.Secret.Password()), err
+	return append(postgres.Archiver(c, sc, sc.Nodes[i]), "PGPASSWORD="+password), err
 }
 
 // KeepBackups runs beside a node until ctx ends, if the cluster has an archive. A primary backs its store up, and a standby
 // learns which log it need not keep.
 func KeepBackups(ctx context.Context, c *config.Cluster, name string) {
-	options, err := Login(c, name)
-	if err != nil {
+	if c.Archive.Name == "" {
 		return
 	}
 	sc, i, _ := node.Find(c, name)
 	var next time.Time
 	repeat(ctx, "back up the store", func() error {
+		options, err := Login(ctx, c, name)
+		if err != nil {
+			return err
+		}
 		self, err := node.Status(ctx, c, sc.Nodes[i])
 		switch {
 		case err != nil:

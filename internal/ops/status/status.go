@@ -73,12 +73,13 @@ type Store struct {
 	Detail   string `json:"detail,omitempty"`
 	Nodes    []Node `json:"nodes"`
 
-	strays  []string
-	feeds   []check.Feed // of tables that it does not own
-	held    []string     // the groups whose feeds it holds back
-	drift   []string     // found after an upgrade
-	partial error        // the cluster file lacks a store that this one lists
-	demoted bool         // it takes part in a split, and cleave's user is no longer a superuser there
+	strays             []string
+	feeds              []check.Feed // of tables that it does not own
+	held               []string     // the groups whose feeds it holds back
+	slots, directSlots []string     // logical ones, read through a router or not
+	drift              []string     // found after an upgrade
+	partial            error        // the cluster file lacks a store that this one lists
+	demoted            bool         // it takes part in a split, and cleave's user is no longer a superuser there
 }
 
 // Node is a node's own report. Its pid is its supervisor's.
@@ -100,6 +101,7 @@ type Source struct {
 func (src Source) Collect(ctx context.Context) *Status {
 	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
+	src.Cluster = src.Cluster.Latest()
 	s := &Status{Stores: make([]Store, len(src.Cluster.Stores))}
 	var asking sync.WaitGroup
 	for i := range s.Stores {
@@ -191,13 +193,16 @@ func (src Source) store(ctx context.Context, index int) Store {
 			s.Nodes[i] = Node{Report: *report, DSN: src.dsn(n.Postgres)}
 		})
 	}
-	if grant, err := src.Stores.All()[index].Await(ctx); err != nil {
+	if at, err := src.Stores.Get(sc.Name); err != nil {
+		s.Detail = err.Error()
+	} else if grant, err := at.Await(ctx); err != nil {
 		s.Detail = err.Error()
 	} else {
 		s.Primary = grant.Addr
-		s.strays, _ = seed.Strays(ctx, src.Stores.All()[index]) // a flip asks for itself
-		s.feeds, _ = check.StrandedFeeds(ctx, src.Stores.All()[index])
+		s.strays, _ = seed.Strays(ctx, at) // a flip asks for itself
+		s.feeds, _ = check.StrandedFeeds(ctx, at)
 		s.held, _ = feed.Waiting(ctx, grant.Pool)
+		s.slots, s.directSlots, _ = feed.Slots(ctx, grant.Pool)
 		s.drift, _ = seed.Drift(ctx, grant)
 		s.partial = src.Stores.RequireWhole(grant.State)
 		_ = grant.Pool.QueryRow(ctx, `SELECT EXISTS (SELECT FROM cleave.split) AND NOT cleave.is_superuser()`).Scan(&s.demoted)
@@ -291,6 +296,14 @@ func (s *Status) warnings() []string {
 		}
 		for _, name := range st.held {
 			warnings = append(warnings, fmt.Sprintf("store %s keeps its log for the feeds of group %s; run `cleave feeds %[2]s` after the flip, or with --forget in its place", st.Name, name))
+		}
+		for _, name := range st.directSlots {
+			warnings = append(warnings, fmt.Sprintf("slot %s of store %s is read directly, so a failover would lose it; connect its reader to a router", name, st.Name))
+		}
+		for _, n := range st.Nodes {
+			if n.Role == node.Standby && !n.KeepsSlots && st.slots != nil {
+				warnings = append(warnings, fmt.Sprintf("a failover to %s would lose the logical slots; it needs wal_level = logical, and restarts by itself once all nodes are up", n.Name))
+			}
 		}
 		for _, f := range st.feeds {
 			warnings = append(warnings, fmt.Sprintf("%s reads tables of group %s from store %s, which does not own them, so it misses changes; read them from their owner", f, f.GroupName, st.Name))

@@ -2,7 +2,6 @@
 package pgbackrest
 
 import (
-	"bytes"
 	"context"
 	"encoding/json"
 	"fmt"
@@ -44,14 +43,9 @@ func Redirects(variable string) bool {
 
 // Run returns a command's output.
 func (o Options) Run(ctx context.Context, args ...string) ([]byte, error) {
-	return o.Feed(ctx, nil, args...)
-}
-
-// Feed is Run with an input.
-func (o Options) Feed(ctx context.Context, input []byte, args ...string) ([]byte, error) {
 	var complaint strings.Builder
 	cmd := o.Command(ctx, args...)
-	cmd.Stdin, cmd.Stderr = bytes.NewReader(input), &complaint
+	cmd.Stderr = &complaint
 	out, err := cmd.Output()
 	if err != nil {
 		return nil, fmt.Errorf("pgbackrest %s: %w: %s", args[0], err, strings.Join(strings.Fields(complaint.String()), " "))

@@ -1,6 +1,7 @@
 package wire
 
 import (
+	"bytes"
 	"context"
 	"crypto/tls"
 	"errors"
@@ -26,6 +27,7 @@ type Conn struct {
 	Params   map[string]string // what the server has reported
 	TxStatus byte              // as of the last pipeline
 	Queued   int               // how many queries it has been given
+	Misbound bool              // the last pipeline failed at the Bind of a Reusable query that was prepared earlier
 
 	// Scope is the part of the session's state that decides what a statement's text means. Statements prepared in
 	// one scope are not used in another.
@@ -192,6 +194,11 @@ func (c *Conn) logIn(target *pgconn.Config, login auth.Login, params map[string]
 			return a.check()
 		}
 	}
+}
+
+// Hijack gives the two directions of the connection to a caller that speaks the protocol by itself from now on.
+func (c *Conn) Hijack() (io.Reader, io.WriteCloser) {
+	return io.MultiReader(bytes.NewReader(c.in.Unread()), c.net), c.net
 }
 
 func (c *Conn) noteParameter(body []byte) {

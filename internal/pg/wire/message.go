@@ -3,6 +3,7 @@ package wire
 import (
 	"bytes"
 	"encoding/binary"
+	"slices"
 	"unicode/utf8"
 
 	"github.com/jackc/pgx/v5/pgconn"
@@ -224,7 +225,8 @@ func (f *Fields) OIDs() (oids []uint32) {
 
 // Values appends a counted list of values to into, with nil for NULL.
 func (f *Fields) Values(into [][]byte) [][]byte {
-	for n := f.Uint(2); n > 0 && !f.broken; n-- {
+	n := int(f.Uint(2))
+	for into = slices.Grow(into, min(n, len(f.Rest))); n > 0 && !f.broken; n-- {
 		var value []byte
 		if size := int32(f.Uint(4)); size != -1 {
 			value = f.take(int(size))

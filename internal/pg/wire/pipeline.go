@@ -54,6 +54,7 @@ type step struct {
 	kind        stepKind
 	statement   statementKey
 	parsing     bool // its Parse is unconfirmed
+	reusing     bool // it is Reusable, and its Bind is unconfirmed
 	tagged      bool
 	encoding    string // that its rows are to be converted from, if any
 	fed         bool   // a COPY whose rows have been sent with it
@@ -63,7 +64,7 @@ type step struct {
 }
 
 func (c *Conn) queue(kind stepKind, q *Query, p Portal) {
-	s := step{kind: kind}
+	s := step{kind: kind, reusing: kind == relay && q.Once && q.Reusable == q.SQL && q.SQL != ""}
 	if kind == relay && q.Promise != nil && q.Promise.SQL == q.SQL {
 		s.promise = q.Promise
 	}
@@ -181,7 +182,7 @@ func (c *Conn) Receive(sink Sink, results []Result) ([]Result, error) {
 		c.out.Message('H', nil)
 		r.todo = append(r.todo, step{kind: sync})
 	}
-	c.steps = c.steps[:0]
+	c.steps, c.Misbound = c.steps[:0], false
 	err := c.send()
 	for err == nil && len(r.todo) > 0 {
 		var kind byte

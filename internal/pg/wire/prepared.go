@@ -10,15 +10,21 @@ import (
 const (
 	maxPrepared     = 512
 	maxPreparedText = 1 << 20 // bytes in all of them. The server takes some 25 times as much.
+	maxReuses       = 200     // after which a Reusable query is planned again, as its table may have outgrown its plan
 	statementPrefix = "cleave."
 )
 
 // statementCache names the statements that are prepared on one connection.
 type statementCache struct {
-	names   *simplelru.LRU[statementKey, string]
+	names   *simplelru.LRU[statementKey, *kept]
 	evicted []string // still open on the server
 	serial  int
 	text    int
+}
+
+type kept struct {
+	name   string
+	reuses int
 }
 
 type statementKey struct{ sql, oids, scope string }
@@ -32,31 +38,37 @@ func (c *Conn) prepare(q *Query, s *step) (name string) {
 		}
 		cache.evicted = cache.evicted[:0]
 	}
-	if q.Once || len(q.SQL) > maxPreparedText/4 {
+	if q.Once && !s.reusing || len(q.SQL) > maxPreparedText/4 {
 		c.parse("", q)
 		return ""
 	}
 	if cache.names == nil {
-		cache.names, _ = simplelru.NewLRU(maxPrepared, func(key statementKey, name string) {
-			cache.evicted, cache.text = append(cache.evicted, name), cache.text-len(key.sql)
+		cache.names, _ = simplelru.NewLRU(maxPrepared, func(key statementKey, k *kept) {
+			cache.evicted, cache.text = append(cache.evicted, k.name), cache.text-len(key.sql)
 		})
 	}
-	var oids []byte
+	oids := make([]byte, 0, 64)
 	for _, oid := range q.ParamOIDs {
 		oids = binary.AppendUvarint(oids, uint64(oid))
 	}
 	s.statement = statementKey{q.SQL, string(oids), c.Scope}
-	name, ok := cache.names.Get(s.statement)
-	if !ok {
-		cache.serial++
-		name = statementPrefix + strconv.Itoa(cache.serial)
-		cache.names.Add(s.statement, name)
-		for cache.text += len(q.SQL); cache.text > maxPreparedText; {
-			cache.names.RemoveOldest()
+	if k, ok := cache.names.Get(s.statement); ok {
+		if s.reusing {
+			k.reuses++
 		}
-		c.parse(name, q)
-		s.parsing = true
+		if k.reuses <= maxReuses {
+			return k.name
+		}
+		cache.names.Remove(s.statement)
 	}
+	cache.serial++
+	name = statementPrefix + strconv.Itoa(cache.serial)
+	cache.names.Add(s.statement, &kept{name: name})
+	for cache.text += len(q.SQL); cache.text > maxPreparedText; {
+		cache.names.RemoveOldest()
+	}
+	c.parse(name, q)
+	s.parsing = true
 	return name
 }
 

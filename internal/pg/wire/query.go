@@ -20,6 +20,10 @@ type Query struct {
 	Once          bool // not worth keeping prepared
 	Promise       *Promise
 	Copies        string // if it is a binary COPY TO: a query with the same columns
+
+	// Reusable, if it equals SQL, keeps a relayed query prepared in spite of Once. Its client expects a fresh parse, so the caller
+	// must look out for a schema change that would give its parameters or its columns other types. See Conn.Misbound.
+	Reusable string
 }
 
 // ParamFormat returns the format of one parameter.
@@ -85,4 +89,13 @@ type Execer interface {
 // Equal says whether two queries have the same text and parameters.
 func (q *Query) Equal(other Query) bool {
 	return q.SQL == other.SQL && slices.EqualFunc(q.Params, other.Params, bytes.Equal)
+}
+
+// Same is Equal for clients' queries, whose NULLs, types, formats and promises count too.
+func (q *Query) Same(other *Query) bool {
+	bothNull := func(a, b []byte) bool { return (a == nil) == (b == nil) }
+	return q.Equal(*other) && slices.EqualFunc(q.Params, other.Params, bothNull) &&
+		slices.Equal(q.ParamOIDs, other.ParamOIDs) && slices.Equal(q.ParamFormats, other.ParamFormats) &&
+		slices.Equal(q.ResultFormats, other.ResultFormats) &&
+		(q.Promise == other.Promise || q.Promise != nil && other.Promise != nil && q.Promise.KeptBy(other.Promise.Fields))
 }

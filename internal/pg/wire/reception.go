@@ -33,14 +33,14 @@ func (r *reception) take(kind byte, body []byte) error {
 	case '1':
 		s.parsing = false
 	case '2':
-		if s.kind == bound && s.promise == nil {
+		if s.reusing = false; s.kind == bound && s.promise == nil {
 			return r.complete('s', nil)
 		}
 	case '3', 'A':
 	case 'S':
 		r.noteParameter(body)
 	case 'N':
-		r.notice(s.kind, convertError(decodeError(body), r.Encoding, toUTF8))
+		r.notice(s, convertError(decodeError(body), r.Encoding, toUTF8))
 	case 'C', 'I', 's':
 		return r.complete(kind, body)
 	case 'E':
@@ -85,11 +85,14 @@ func (r *reception) take(kind byte, body []byte) error {
 	return nil
 }
 
-func (r *reception) notice(to stepKind, e *pgconn.PgError) {
+func (r *reception) notice(s *step, e *pgconn.PgError) {
+	if s.reusing && r.prepared.names != nil { // its client expects the notice each time
+		r.prepared.names.Remove(s.statement)
+	}
 	switch {
 	case unmask(e):
 		r.doom = e
-	case r.sink != nil && to != collect:
+	case r.sink != nil && s.kind != collect:
 		r.sink.Notice((*pgconn.Notice)(e))
 	default:
 		r.current.Notices = append(r.current.Notices, (*pgconn.Notice)(e))
@@ -186,7 +189,7 @@ func (r *reception) fail(e *pgconn.PgError) error {
 		r.feeder.StopFeeding()
 	}
 	if unmask(e); r.refusal == nil {
-		r.refusal = e
+		r.refusal, r.Misbound = e, r.todo[0].reusing && !r.todo[0].parsing
 	}
 	if isDeallocated(e) {
 		r.ForgetPrepared()
@@ -211,10 +214,13 @@ func (r *reception) syncIfDue() error {
 	return r.flush()
 }
 
+// ErrStaleTypes takes the place of a Misbound query's error, if the schema may have changed.
+var ErrStaleTypes = sqlstate.Errorf(sqlstate.Retry, "could not serialize access: a schema change gave the statement other types while it was under way")
+
 // IsStalePlan says whether a connection's prepared statement failed because its result columns have changed, or it is gone.
 func IsStalePlan(err error) bool {
 	e, ok := errors.AsType[*pgconn.PgError](err)
-	return ok && !errors.Is(e, ErrResultType) && (e.Code == sqlstate.Unsupported && e.Routine == revalidation || isDeallocated(e))
+	return ok && !errors.Is(e, ErrResultType) && (e.Code == sqlstate.Unsupported && e.Routine == revalidation || isDeallocated(e) || errors.Is(e, ErrStaleTypes))
 }
 
 // isDeallocated says whether dynamic SQL has run DEALLOCATE ALL on the connection.

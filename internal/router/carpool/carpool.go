@@ -1,7 +1,8 @@
 // Package carpool lets the point reads of different sessions go to a store in one pipeline.
 //
 // A few reads at a time travel by themselves. Whoever finds no room waits with its connection, as the driver, and takes along those that
-// come meanwhile. A read has no effect but its answer. So if anything fails or is slow, nobody gets an answer, and each runs by itself.
+// come meanwhile. A patient read also waits until the last pipeline has been gone for maxWait.
+// A read has no effect but its answer. So if anything fails or is slow, nobody gets an answer, and each runs by itself.
 package carpool
 
 import (
@@ -11,7 +12,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/jackc/pgx/v5/pgconn"
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
@@ -51,23 +51,32 @@ type Class struct {
 
 // Read is one session's.
 type Read struct {
-	Guards   []wire.Query // go ahead of it, unless they have gone ahead of another
-	Probe    *wire.Query  // goes just ahead of it, if there is one
-	Query    *wire.Query
-	Describe bool
+	Guards    []wire.Query // go ahead of it, unless they have gone ahead of another
+	Listing   *wire.Query  // goes ahead of them all, and is the same for all that have one
+	Probe     *wire.Query  // goes just ahead of it, if there is one
+	Query     *wire.Query
+	Describe  bool
+	Shareable bool // an equal one could be given its answer
+	Patient   bool
+}
+
+// isTwin says whether one run can answer both.
+func (r Read) isTwin(other Read) bool {
+	return r.Shareable && r.Query.Same(other.Query) && r.Describe == other.Describe && (r.Probe == nil) == (other.Probe == nil) && (r.Probe == nil || r.Probe.Same(other.Probe))
 }
 
 // Answer is what a store has said to a Read.
 type Answer struct {
-	Messages []byte // its description and rows
-	Tag      string
-	Probe    wire.Result
+	Messages       []byte // its description and rows
+	Tag            string
+	Probe, Listing wire.Result
 }
 
 // Lane is the way to one store.
 type Lane struct {
 	mu      sync.Mutex
 	places  [width]time.Time // when each was taken; one that is kept past Limit is free again
+	left    time.Time        // when the latest was
 	waiting atomic.Pointer[Car]
 }
 
@@ -83,6 +92,7 @@ type Car struct {
 	reads []Read
 	leave chan struct{} // closed when it may
 	place Place
+	eager bool // one of its reads is not patient
 
 	settle  sync.Once
 	done    chan struct{}
@@ -101,7 +111,8 @@ func (c *Car) Ride(class Class, r Read) (_ *Answer, seated bool) {
 		return nil, false
 	}
 	seat := len(c.reads)
-	if c.reads = append(c.reads, r); len(c.reads) == maxSeats {
+	c.reads, c.eager = append(c.reads, r), c.eager || !r.Patient
+	if len(c.reads) == maxSeats || c.eager && slices.Contains(l.places[:], time.Time{}) {
 		l.dispatch(c)
 	}
 	l.mu.Unlock()
@@ -118,17 +129,22 @@ func (c *Car) await(seat int) *Answer {
 // Enter waits for a place, which the caller gives back with Leave. It returns a car if others have joined the read meanwhile.
 func (l *Lane) Enter(class Class, r Read, conn *pool.Conn) (Place, *Car) {
 	l.mu.Lock()
-	if place := l.take(); place != (Place{}) || l.Waiting() != nil {
-		l.mu.Unlock()
-		return place, nil
+	wait := maxWait - time.Since(l.left)
+	eager := !r.Patient || wait <= 0 || l.Waiting() != nil
+	if eager {
+		if place := l.take(); place != (Place{}) || l.Waiting() != nil {
+			l.mu.Unlock()
+			return place, nil
+		}
+		wait = maxWait
 	}
 	c := &Car{
 		Defaults: conn.Defaults, lane: l, class: class, reads: append(make([]Read, 0, maxSeats/4), r),
-		leave: make(chan struct{}), done: make(chan struct{}),
+		leave: make(chan struct{}), done: make(chan struct{}), eager: eager,
 	}
 	l.waiting.Store(c)
 	l.mu.Unlock()
-	timer := time.AfterFunc(maxWait, func() {
+	timer := time.AfterFunc(wait, func() {
 		l.mu.Lock()
 		defer l.mu.Unlock()
 		l.dispatch(c)
@@ -146,7 +162,9 @@ func (l *Lane) Leave(p Place) {
 	defer l.mu.Unlock()
 	if i := slices.Index(l.places[:], time.Time(p)); i >= 0 {
 		l.places[i] = time.Time{}
-		l.dispatch(l.Waiting())
+		if c := l.Waiting(); c != nil && c.eager {
+			l.dispatch(c)
+		}
 	}
 }
 
@@ -156,7 +174,7 @@ func (l *Lane) take() Place {
 	now := time.Now()
 	for i, taken := range l.places {
 		if taken.IsZero() || now.Sub(taken) > Limit {
-			l.places[i] = now
+			l.places[i], l.left = now, now
 			return Place(now)
 		}
 	}
@@ -175,25 +193,9 @@ func (l *Lane) dispatch(c *Car) {
 func (c *Car) Drive(conn *pool.Conn, send func(wire.Sink) ([]wire.Result, error)) *Answer {
 	defer c.arrive(nil)
 	conn.QueueSilent(&limitQuery)
-	var guards []wire.Query
-	for _, r := range c.reads {
-		for _, guard := range r.Guards {
-			if !slices.ContainsFunc(guards, guard.Equal) {
-				guards = append(guards, guard)
-				conn.QueueSilent(&guard)
-			}
-		}
-		if r.Probe != nil {
-			conn.Queue(r.Probe)
-		}
-		conn.QueueRelay(r.Query, wire.Portal{Describe: r.Describe, Tagged: true})
-	}
+	got := queue(conn, c.reads)
 	defer time.AfterFunc(Limit, func() { c.arrive(nil) }).Stop() // only now, since the queries were the riders' until they were queued
-	got := replies{text: make(wire.Buffer, 0, 128*len(c.reads)), ends: make([]int, 0, len(c.reads))}
-	if results, err := send(&got); err == nil && !got.spoilt {
-		c.arrive(got.answers(c.reads, results))
-	}
-	c.arrive(nil)
+	c.arrive(got.receive(c.reads, send))
 	return c.await(0)
 }
 
@@ -205,35 +207,4 @@ func (c *Car) arrive(answers []Answer) {
 		answered.Add(float64(len(answers)))
 		repeated.Add(float64(len(c.reads) - len(answers)))
 	})
-}
-
-// replies is a wire.Sink.
-type replies struct {
-	text   wire.Buffer
-	ends   []int // of each read's share
-	spoilt bool
-}
-
-func (r *replies) Notice(*pgconn.Notice) { r.spoilt = true }
-
-func (r *replies) Message(kind byte, body []byte) error {
-	switch r.spoilt = r.spoilt || len(r.text)+len(body) > maxSeats*MaxAnswer; {
-	case kind == 'C':
-		r.ends = append(r.ends, len(r.text))
-	case !r.spoilt:
-		r.text.Message(kind, body)
-	}
-	return nil
-}
-
-func (r *replies) answers(reads []Read, results []wire.Result) []Answer {
-	answers, start := make([]Answer, len(reads)), 0
-	for i, read := range reads {
-		if read.Probe != nil {
-			answers[i].Probe, results = results[0], results[1:]
-		}
-		answers[i].Messages, answers[i].Tag = r.text[start:r.ends[i]], results[0].Tag
-		start, results = r.ends[i], results[1:]
-	}
-	return answers
 }

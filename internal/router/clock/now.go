@@ -132,9 +132,10 @@ type moment struct {
 type habit struct {
 	askedFor  atomic.Bool // their time, in another store
 	ownTime   atomic.Pointer[store.Store]
-	left      atomic.Int32 // transactions that will take their time from OwnTime
-	deferring atomic.Int32 // and those that will although they begin by deferring
-	retimes   atomic.Int32 // rises with each of those that has locked a row after all, and falls with the others
+	toldLate  atomic.Pointer[store.Store] // has been told their time only after they had locked rows there
+	left      atomic.Int32                // transactions that will take their time from OwnTime
+	deferring atomic.Int32                // and those that will although they begin by deferring
+	retimes   atomic.Int32                // rises with each of those that has locked a row after all, and falls with the others
 }
 
 // A kind of which more than one in retimeWeight goes on to lock a row keeps guessing in a crowd, which for such a mix is
@@ -212,6 +213,8 @@ func (c *Clock) ShareTime(r *state.Request) error {
 	}
 	if t := c.timeIn(r, hidden); t.Any() {
 		err = c.bringTime(r, &t)
+	} else {
+		c.tellAheadOfLock(r)
 	}
 	if err == nil && timed {
 		err = c.tellStatementTime(r)
@@ -288,7 +291,7 @@ func (c *Clock) fixTime(home *store.Store) {
 
 // mayNeedOwnTime says whether the first store may run code that could not be told another store's time.
 func (c *Clock) mayNeedOwnTime() bool {
-	return c.Tx.View.Analyzer.KeywordOn(c.mayBeInFirst, false) || !c.canTell()
+	return c.Tx.View.Analyzer.KeywordOn(c.mayBeInFirst, false) || c.Tx.View.Analyzer.RunsAnyText() || !c.canTell()
 }
 
 // spreadsWords says whether a lone statement's words for the time could be parsed in several stores.
@@ -391,8 +394,8 @@ func (c *Clock) End(bool) {
 		}
 	}
 	c.moment = moment{}
-	clear(c.wants)
-	clear(c.heard)
+	c.wants.Clear()
+	c.heard.Clear()
 }
 
 // StartClock notes a transaction's first statement, and says whether its pipeline should end with NowQuery.

@@ -78,7 +78,9 @@ func (c *Clock) passTime(r *state.Request, home *store.Store) error {
 	}
 	q = q.Extensible(1)
 	q.Append(c.now, pgtype.TimestamptzOID, pgtype.BinaryFormatCode)
-	r.OwnTime = false
+	if r.OwnTime = false; q.Reusable != "" {
+		q.Reusable = timed.SQL
+	}
 	return c.useTimed(r, home, q, timed)
 }
 

@@ -58,8 +58,17 @@ func (c *Clock) tellTime(p *txn.Participant, all bool) {
 	if !c.canTell() {
 		return
 	}
-	c.GiveBodies(shareClock)
+	if c.GiveBodies(shareClock); p.Locker && !c.wants.Of(p).time && c.habit != nil {
+		c.habit.toldLate.Store(p.Store)
+	}
 	c.wants.Of(p).time, c.told.all, c.told.under = true, c.told.all || all, cmp.Or(c.told.under, c.Tx.View)
+}
+
+// tellAheadOfLock does that before rows are locked, if it would otherwise be done while others wait for them.
+func (c *Clock) tellAheadOfLock(r *state.Request) {
+	if at := c.habit.toldLate.Load(); at != nil && len(r.Locks) > 0 && c.read && !c.loose && c.now != nil && c.RunsOnlyAt(r.Plan, at) {
+		c.tellTime(c.Tx.Participant(at), false)
+	}
 }
 
 // ReadyToTell lets a batch tell a store the time.
@@ -78,7 +87,7 @@ func (c *Clock) TellAgain(r *state.Request) error {
 	resets := r.Kind == analyze.Set && r.Name == "" || slices.Contains(r.State.ResetNames, catalog.AnySetting) ||
 		r.Opaque && state.Mentions(r, resetAll)
 	if resets || r.Kind == analyze.RollbackTo || r.State.FreeSQL {
-		clear(c.heard)
+		c.heard.Clear()
 	}
 	if !resets {
 		return nil
@@ -118,7 +127,7 @@ func (c *Clock) QueueTime(p *txn.Participant) {
 	set := func(setting string, moment []byte, words bool) {
 		p.Conn().QueueSilent(&wire.Query{
 			SQL:          `SELECT cleave.set_time($1, $2, $3, $4)`,
-			Params:       [][]byte{[]byte(c.Token), moment, []byte(setting), strconv.AppendBool(nil, words)},
+			Params:       [][]byte{[]byte(c.Token()), moment, []byte(setting), strconv.AppendBool(nil, words)},
 			ParamFormats: []int16{0, pgtype.BinaryFormatCode, 0, 0},
 		})
 	}
@@ -136,7 +145,7 @@ func (c *Clock) QueueTime(p *txn.Participant) {
 // NextMessage comes before the statements of a query string, and before an Execute.
 func (c *Clock) NextMessage(statements int) {
 	if c.message = (message{came: time.Now(), several: statements > 1}); c.told.statement {
-		clear(c.heard)
+		c.heard.Clear()
 	}
 }
 
@@ -167,7 +176,7 @@ func (c *Clock) tellStatementTime(r *state.Request) error {
 	}
 	c.GiveBodies(shareClock)
 	c.told.statement, r.Alone = true, r.Alone && r.Kind == analyze.DDL
-	clear(c.heard)
+	c.heard.Clear()
 	return nil
 }
 

@@ -12,7 +12,7 @@ type births struct{ list []byte }
 // place comes after the statement in each store, the first store first.
 func (b *births) place(s *state.Session, p *txn.Participant) error {
 	if p.Store.Index == 0 {
-		results, err := s.Tx.Exec(p, wire.Text(`SELECT cleave.place_newborns($1)`, s.Token))
+		results, err := s.Tx.Exec(p, wire.Text(`SELECT cleave.place_newborns($1)`, s.Token()))
 		if err == nil {
 			b.list = results[0].Rows[0][0]
 		}
@@ -21,6 +21,6 @@ func (b *births) place(s *state.Session, p *txn.Participant) error {
 	if b.list == nil {
 		return nil
 	}
-	_, err := s.Tx.Exec(p, wire.Text(`SELECT cleave.admit_newborns($1, $2)`, s.Token, string(b.list)))
+	_, err := s.Tx.Exec(p, wire.Text(`SELECT cleave.admit_newborns($1, $2)`, s.Token(), string(b.list)))
 	return err
 }

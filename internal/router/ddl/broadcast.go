@@ -148,7 +148,7 @@ func (b *broadcast) changeFirst(p *txn.Participant) (tag string, err error) {
 
 // checkTeams holds DDL that no event trigger sees to the roles of the groups whose tables it has locked.
 func (d *Runner) checkTeams() wire.Query {
-	return wire.Text(`SELECT cleave.check_teams($1)`, d.Token)
+	return wire.Text(`SELECT cleave.check_teams($1)`, d.Token())
 }
 
 // reassigns says whether a statement may change tables' owners, which fires no event trigger.
@@ -232,7 +232,7 @@ func (d *Runner) aroundEvaluation(r *state.Request) (g guards, _ error) {
 	if alter == nil || attaches {
 		return g, nil
 	}
-	begin := wire.Text(`SELECT cleave.begin_alter($1, pg_catalog.string_to_array($2, pg_catalog.chr(1)))`, d.Token, meanings(r, alter.Relation))
+	begin := wire.Text(`SELECT cleave.begin_alter($1, pg_catalog.string_to_array($2, pg_catalog.chr(1)))`, d.Token(), meanings(r, alter.Relation))
 	g.before, g.after = append(g.before, begin), append(g.after, wire.Query{SQL: `SET LOCAL cleave.alters_shell = off`})
 	return g, nil
 }

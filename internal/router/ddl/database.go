@@ -1,8 +1,11 @@
 package ddl
 
 import (
+	"cmp"
 	"slices"
+	"strconv"
 
+	"github.com/jackc/pgx/v5/pgtype"
 	pg "github.com/pganalyze/pg_query_go/v6"
 
 	"cleave/internal/pg/sqlstate"
@@ -77,4 +80,21 @@ func (d *Runner) forDatabaseOf(at *store.Store, r *state.Request, q wire.Query) 
 	}
 	q.SQL, err = analyze.Print(tree)
 	return q, err
+}
+
+// refuseBadOption keeps a default for one of cleave's settings from shutting its roles out. PostgreSQL would take any text.
+func refuseBadOption(tree *pg.Node) error {
+	set := cmp.Or(tree.GetAlterRoleSetStmt().GetSetstmt(), tree.GetAlterDatabaseSetStmt().GetSetstmt())
+	if !analyze.IsOption(set.GetName()) || set.Args == nil {
+		return nil
+	}
+	value := set.Args[0].GetAConst()
+	text := value.GetSval().GetSval()
+	if value.GetIval() != nil {
+		text = strconv.Itoa(int(value.GetIval().Ival))
+	}
+	if pgtype.NewMap().Scan(pgtype.BoolOID, pgtype.TextFormatCode, []byte(text), new(bool)) != nil {
+		return sqlstate.Errorf(sqlstate.InvalidParameterValue, "parameter %q requires a Boolean value", set.Name)
+	}
+	return nil
 }

@@ -65,8 +65,8 @@ func (d *Runner) Dropped(p *txn.Participant) { d.roleWrites.Forget(p) }
 
 // End implements state.Part.
 func (d *Runner) End(bool) {
-	clear(d.roleWrites)
-	clear(d.stale)
+	d.roleWrites.Clear()
+	d.stale.Clear()
 }
 
 // ChangeSchema runs a DDL statement.
@@ -78,7 +78,7 @@ func (d *Runner) ChangeSchema(r *state.Request) (string, error) {
 		return d.changeTemporary(r)
 	}
 	if r.LargeObjects && r.Inner == 0 { // which the first store alone has
-		return d.broadcast([]*store.Store{d.Stores.First()}, r, foreignkey.NoSchemaChange(d.Token))
+		return d.broadcast([]*store.Store{d.Stores.First()}, r, foreignkey.NoSchemaChange(d.Token()))
 	}
 	tree, _ := r.Tree() // it has been parsed before
 	if tree.GetCreatePublicationStmt().GetForAllTables() && d.unwatched() {
@@ -90,9 +90,9 @@ func (d *Runner) ChangeSchema(r *state.Request) (string, error) {
 		if r.NoTransaction {
 			return d.runOnEach([]*store.Store{d.Stores.First()}, r)
 		}
-		return d.broadcast([]*store.Store{d.Stores.First()}, r, foreignkey.NoSchemaChange(d.Token))
+		return d.broadcast([]*store.Store{d.Stores.First()}, r, foreignkey.NoSchemaChange(d.Token()))
 	}
-	if err := cmp.Or(d.refuseOwnIDs(r), d.admitWhileMoving(r)); err != nil {
+	if err := cmp.Or(refuseBadOption(tree), d.refuseOwnIDs(r), d.admitWhileMoving(r)); err != nil {
 		return "", err
 	}
 	if r.NoTransaction {
@@ -203,7 +203,7 @@ func (d *Runner) finishStore(p *txn.Participant, stores []*store.Store, keys *fo
 	if len(d.Tx.View.Catalog.Groups) > 0 || len(stores) > 1 {
 		queries = append(queries, wire.Query{SQL: `SELECT cleave.reconcile()`})
 	}
-	_, err := d.Tx.Exec(p, append(queries, wire.Text(`SELECT cleave.end_broadcast($1)`, d.Token))...)
+	_, err := d.Tx.Exec(p, append(queries, wire.Text(`SELECT cleave.end_broadcast($1)`, d.Token()))...)
 	if p.Conn() != nil {
 		p.Conn().ForgetPrepared()
 	}
@@ -217,11 +217,11 @@ func (d *Runner) shareVerifiers(stores []*store.Store, r *state.Request) error {
 	if len(stores) == 1 || !r.HiddenDDL && !setsLogin.MatchString(r.Shape) {
 		return nil
 	}
-	results, err := d.Tx.Exec(d.Tx.Participant(stores[0]), wire.Text(`SELECT cleave.new_verifiers($1)`, d.Token))
+	results, err := d.Tx.Exec(d.Tx.Participant(stores[0]), wire.Text(`SELECT cleave.new_verifiers($1)`, d.Token()))
 	if err != nil {
 		return err
 	}
-	adopt := wire.Text(`SELECT cleave.adopt_verifiers($1, $2)`, d.Token, string(results[0].Rows[0][0]))
+	adopt := wire.Text(`SELECT cleave.adopt_verifiers($1, $2)`, d.Token(), string(results[0].Rows[0][0]))
 	for _, at := range stores[1:] {
 		if _, err := d.Tx.Exec(d.Tx.Participant(at), adopt); err != nil {
 			return err

@@ -120,7 +120,7 @@ func (d *Runner) noteRoleWrites(stores []*store.Store) error {
 		if at.Index == 0 {
 			queries = append(queries, d.NoteRoles())
 		} else {
-			queries = append(queries, wire.Text(`SELECT cleave.protect_own_role($1)`, d.Token))
+			queries = append(queries, wire.Text(`SELECT cleave.protect_own_role($1)`, d.Token()))
 		}
 		asking.Go(func() error {
 			results, err := d.Tx.Exec(p, queries...)
@@ -170,7 +170,7 @@ func (d *Runner) FollowHidden(r *state.Request, roleWrites string, ranDDL bool, 
 			return err
 		}
 	} else if d.HidesFromTeams(r) {
-		if _, err := d.Tx.Exec(p, wire.Text(`SELECT cleave.confirm_teams($1)`, d.Token)); err != nil {
+		if _, err := d.Tx.Exec(p, wire.Text(`SELECT cleave.confirm_teams($1)`, d.Token())); err != nil {
 			return err
 		}
 	}

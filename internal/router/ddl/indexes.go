@@ -49,19 +49,22 @@ func (d *Runner) changeIndexes(r *state.Request, rebuilds bool) (string, error) 
 	}
 	others := slices.DeleteFunc(slices.Clone(stores), func(at *store.Store) bool { return at == owner })
 	slices.Reverse(others)
-	before, err := d.indexes(owner, table.Qualified)
-	if err != nil {
-		return "", err
-	}
-	if rebuilds && len(failedOf(before)) == 0 {
-		others = nil
-	} else if rebuilds {
-		if err := d.admitWhileMoving(r); err != nil {
+	if rebuilds {
+		failed, err := indexstep.FailedTables(d.Tx.Context(), owner) // which takes no lock, since this transaction may have the table's
+		if err != nil {
+			return "", err
+		} else if !slices.Contains(failed, table.Qualified) {
+			others = nil
+		} else if err := d.admitWhileMoving(r); err != nil {
 			return "", err
 		}
 	}
 	if !r.Alone {
 		return d.runOnEach(append([]*store.Store{owner}, others...), r)
+	}
+	before, err := d.indexes(owner, table.Qualified)
+	if err != nil {
+		return "", err
 	}
 	tag, failure := d.runOnEach([]*store.Store{owner}, r)
 	after, err := d.indexes(owner, table.Qualified)

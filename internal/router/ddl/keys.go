@@ -24,7 +24,7 @@ func (d *Runner) planKeyChange(r *state.Request) (*foreignkey.SchemaChange, erro
 	current := d.Tx.View.Catalog
 	if d.Tx.ChangedSchema && len(d.Tx.View.Seeded) > 1 {
 		if !d.lastListed().MayConcernKeys(tree) {
-			plain := foreignkey.NoSchemaChange(d.Token)
+			plain := foreignkey.NoSchemaChange(d.Token())
 			plain.SQL = r.SQL
 			return plain, nil
 		}
@@ -33,7 +33,7 @@ func (d *Runner) planKeyChange(r *state.Request) (*foreignkey.SchemaChange, erro
 		}
 	}
 	change, err := foreignkey.PlanSchemaChange(r.SQL, tree, foreignkey.Layout{
-		Catalog: current, Path: r.Path, Token: d.Token,
+		Catalog: current, Path: r.Path, Token: d.Token(),
 		Settled: func(group int) bool { p := d.Tx.View.Place(group); return p.Store == d.Stores.First() && p.Peer == "" },
 	})
 	if err != nil {
@@ -65,9 +65,9 @@ func (d *Runner) shareKeyOrder() error {
 	if len(others) == 0 {
 		return nil
 	}
-	results, err := d.Tx.Exec(d.Tx.Participant(d.Stores.First()), wire.Text(`SELECT cleave.key_order($1)`, d.Token))
+	results, err := d.Tx.Exec(d.Tx.Participant(d.Stores.First()), wire.Text(`SELECT cleave.key_order($1)`, d.Token()))
 	for i := 0; err == nil && results[0].Rows[0][0] != nil && i < len(others); i++ {
-		_, err = d.Tx.Exec(others[i], wire.Text(`SELECT cleave.adopt_key_order($1, $2)`, d.Token, string(results[0].Rows[0][0])))
+		_, err = d.Tx.Exec(others[i], wire.Text(`SELECT cleave.adopt_key_order($1, $2)`, d.Token(), string(results[0].Rows[0][0])))
 	}
 	return err
 }

@@ -40,7 +40,7 @@ func (d *Runner) admitWhileMoving(r *state.Request) error {
 			tables[group] = append(tables[group], rel.Root.Qualified)
 		}
 	}
-	if len(tables) > 0 || tree.GetAlterEnumStmt() != nil || tree.GetAlterTableStmt().GetObjtype() == pg.ObjectType_OBJECT_TYPE {
+	if len(tables) > 0 || tree.GetAlterTableStmt().GetObjtype() == pg.ObjectType_OBJECT_TYPE {
 		if err := replicate.AllowsDDL(tree); err != nil {
 			return err
 		}
@@ -178,7 +178,7 @@ func (d *Runner) broadcastAlone(p *txn.Participant, r *state.Request) (string, e
 		return "", err
 	}
 	conn := p.Conn()
-	if _, err := conn.Exec(context.Background(), wire.Text(`SELECT cleave.broadcast($1, false)`, d.Token)); err != nil {
+	if _, err := conn.Exec(context.Background(), wire.Text(`SELECT cleave.broadcast($1, false)`, d.Token())); err != nil {
 		return "", err
 	}
 	tag, err := d.executor.RunSelfCommitting(p, r)

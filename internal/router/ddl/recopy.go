@@ -90,7 +90,7 @@ func subjectOf(r *state.Request, tree *pg.Node) string {
 
 func (d *Runner) giveUpOneOf(p *txn.Participant, suspects []string) (bool, error) {
 	for _, names := range suspects {
-		results, err := d.Tx.Exec(p, d.Broadcasting(), wire.Text(`SELECT cleave.give_up_copy($1, $2)`, d.Token, names))
+		results, err := d.Tx.Exec(p, d.Broadcasting(), wire.Text(`SELECT cleave.give_up_copy($1, $2)`, d.Token(), names))
 		if err != nil {
 			return false, err
 		}
@@ -119,7 +119,7 @@ func (d *Runner) compareFills(stores []*store.Store, columns string) error {
 	fills := map[string]string{}
 	for i := 0; columns != "" && i < len(stores); i++ {
 		p := d.Tx.Participant(stores[i])
-		results, err := d.Tx.Exec(p, wire.Text(`SELECT * FROM cleave.fills($1, $2)`, d.Token, columns))
+		results, err := d.Tx.Exec(p, wire.Text(`SELECT * FROM cleave.fills($1, $2)`, d.Token(), columns))
 		if err != nil {
 			return err
 		}
@@ -136,10 +136,10 @@ func (d *Runner) compareFills(stores []*store.Store, columns string) error {
 
 // readAgain tells the owners of the copies that the statement has found stale.
 func (d *Runner) readAgain(stores []*store.Store) error {
-	tables := slices.Concat(d.stale...)
-	clear(d.stale)
+	tables := slices.Concat(d.stale.All()...)
+	d.stale.Clear()
 	for i := 0; len(tables) > 0 && i < len(stores); i++ {
-		if _, err := d.Tx.Exec(d.Tx.Participant(stores[i]), wire.Text(`SELECT cleave.read_again($1, $2)`, d.Token, strings.Join(tables, "\x01"))); err != nil {
+		if _, err := d.Tx.Exec(d.Tx.Participant(stores[i]), wire.Text(`SELECT cleave.read_again($1, $2)`, d.Token(), strings.Join(tables, "\x01"))); err != nil {
 			return err
 		}
 	}

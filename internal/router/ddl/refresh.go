@@ -5,6 +5,7 @@ import (
 	"slices"
 	"strconv"
 
+	"cleave/internal/pg/sqlstate"
 	"cleave/internal/pg/wire"
 	"cleave/internal/router/state"
 	"cleave/internal/sql/analyze"
@@ -12,6 +13,10 @@ import (
 )
 
 const refreshed = "REFRESH MATERIALIZED VIEW"
+
+// restrictPath gives a refresh the search_path that it has from PostgreSQL 17, and returns the session's.
+var restrictPath = wire.Query{SQL: `SELECT path, CASE WHEN pg_catalog.current_setting('server_version_num')::int OPERATOR(pg_catalog.>=) 170000
+	THEN pg_catalog.set_config('search_path', 'pg_catalog, pg_temp', true) END FROM pg_catalog.current_setting('search_path') path`}
 
 // RefreshesAcross says whether a statement is the REFRESH of a materialized view that reads another store than its own.
 func (d *Runner) RefreshesAcross(r *state.Request) bool {
@@ -32,6 +37,12 @@ func (d *Runner) RefreshAcross(r *state.Request) (string, error) {
 	if err != nil {
 		return "", err
 	}
+	for _, cursor := range d.Cursors {
+		if refresh.Concurrent && cursor.Source.Plan != nil && !cursor.Source.Hold &&
+			slices.ContainsFunc(cursor.Source.Reads, func(rel *catalog.Relation) bool { return rel.OID == view.OID }) {
+			return "", sqlstate.Errorf(sqlstate.ObjectInUse, "cannot %s %q because it is being used by active queries in this session", refreshed, view.Name)
+		}
+	}
 	p := d.Tx.Participant(home)
 	p.Writer, r.RanAt = true, p
 	p.NoteWrite(view.Qualified)
@@ -39,23 +50,24 @@ func (d *Runner) RefreshAcross(r *state.Request) (string, error) {
 		_, err := d.Tx.Exec(p, r.Query)
 		return refreshed, err
 	}
-	begin := wire.Text(`SELECT cleave.begin_refill($1, $2, current_user, $3)`, d.Token, view.Qualified, strconv.FormatBool(refresh.Concurrent))
+	begin := wire.Text(`SELECT cleave.begin_refill($1, $2, current_user, $3)`, d.Token(), view.Qualified, strconv.FormatBool(refresh.Concurrent))
 	queries := []wire.Query{{SQL: `REFRESH MATERIALIZED VIEW ` + view.Qualified + ` WITH NO DATA`, Once: true}, begin}
 	if refresh.Concurrent {
 		queries = []wire.Query{begin, {SQL: `DELETE FROM ` + view.Qualified, Once: true}}
 	}
-	results, err := d.Tx.Exec(p, append(queries, wire.Text(`SELECT cleave.query_of($1)`, view.Qualified))...)
+	results, err := d.Tx.Exec(p, append(queries, restrictPath, wire.Text(`SELECT cleave.query_of($1)`, view.Qualified))...)
 	if err != nil {
 		return "", err
 	}
 	filling := &state.Request{Simple: true}
-	if err := d.Rewrite(filling, wire.Query{SQL: `INSERT INTO ` + view.Qualified + ` ` + string(results[2].Rows[0][0]), Once: true}); err != nil {
+	if err := d.Rewrite(filling, wire.Query{SQL: `INSERT INTO ` + view.Qualified + ` ` + string(results[3].Rows[0][0]), Once: true}); err != nil {
 		return "", err
 	}
 	if _, err := d.runDerived(filling); err != nil {
 		return "", err
 	}
-	_, err = d.Tx.Exec(p, wire.Text(`SELECT cleave.end_refill($1, $2)`, d.Token, view.Qualified))
+	_, err = d.Tx.Exec(p, wire.Text(`SELECT cleave.end_refill($1, $2)`, d.Token(), view.Qualified),
+		wire.Query{SQL: `SELECT pg_catalog.set_config('search_path', $1, true)`, Params: results[2].Rows[0][:1]})
 	return refreshed, err
 }
 

@@ -25,7 +25,7 @@ func (d *Runner) replayHidden(origin *txn.Participant) error {
 	if err != nil {
 		return err
 	}
-	keys := foreignkey.NoSchemaChange(d.Token)
+	keys := foreignkey.NoSchemaChange(d.Token())
 	for _, at := range stores {
 		p := d.Tx.Participant(at)
 		p.Writer = true
@@ -52,7 +52,7 @@ func (d *Runner) replayHidden(origin *txn.Participant) error {
 		return keys.Explain(err)
 	}
 	if len(stores) > 1 {
-		if _, err := d.Tx.Exec(origin, wire.Text(`SELECT cleave.require_nothing_stranded($1)`, d.Token)); err != nil {
+		if _, err := d.Tx.Exec(origin, wire.Text(`SELECT cleave.require_nothing_stranded($1)`, d.Token())); err != nil {
 			return err
 		}
 	}
@@ -97,7 +97,7 @@ func (d *Runner) followNested(p *txn.Participant, r *state.Request, keys *foreig
 }
 
 func (d *Runner) takeHidden(p *txn.Participant) (commands []hiddenDDL, _ error) {
-	results, err := d.Tx.Exec(p, wire.Text(`SELECT * FROM cleave.take_hidden_ddl($1)`, d.Token), wire.Query{SQL: `
+	results, err := d.Tx.Exec(p, wire.Text(`SELECT * FROM cleave.take_hidden_ddl($1)`, d.Token()), wire.Query{SQL: `
 		SELECT FROM pg_catalog.pg_event_trigger WHERE evtenabled <> 'D' AND NOT pg_catalog.starts_with(evtname, 'cleave_')`})
 	if err != nil {
 		return nil, err
@@ -129,9 +129,9 @@ func (d *Runner) replay(from *store.Store, to *txn.Participant, commands []hidde
 }
 
 func (d *Runner) copyReferenceRows(to *txn.Participant) error {
-	results, err := d.Tx.Exec(d.Tx.Participant(d.Stores.First()), wire.Text(`SELECT cleave.reference_rows($1)`, d.Token))
+	results, err := d.Tx.Exec(d.Tx.Participant(d.Stores.First()), wire.Text(`SELECT cleave.reference_rows($1)`, d.Token()))
 	if err == nil {
-		_, err = d.Tx.Exec(to, wire.Text(`SELECT cleave.adopt_reference_rows($1, $2)`, d.Token, string(results[0].Rows[0][0])))
+		_, err = d.Tx.Exec(to, wire.Text(`SELECT cleave.adopt_reference_rows($1, $2)`, d.Token(), string(results[0].Rows[0][0])))
 	}
 	return err
 }
@@ -149,7 +149,7 @@ func (d *Runner) replayStatement(from *store.Store, to *txn.Participant, h hidde
 	if err != nil {
 		return err
 	}
-	call := wire.Text(`SELECT cleave.replay_ddl($1, $2, $3)`, d.Token, cmp.Or(valued, r.SQL), h.actor)
+	call := wire.Text(`SELECT cleave.replay_ddl($1, $2, $3)`, d.Token(), cmp.Or(valued, r.SQL), h.actor)
 	if err = d.despiteCopies(to, r, func() error { return g.exec(d.Tx.Tx, to, call) }); err == nil {
 		err = d.compareFills([]*store.Store{from, to.Store}, d.filledColumns(r))
 	}

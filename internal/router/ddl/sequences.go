@@ -49,7 +49,7 @@ func (d *Runner) rewindPlaceholders(r *state.Request, tree *pg.Node) []wire.Quer
 			start = strconv.Itoa(int(option.Arg.GetInteger().GetIval()))
 		}
 	}
-	return []wire.Query{wire.Text(`SELECT cleave.rewind_placeholders($1, $2, $3)`, d.Token, meanings(r, name), start)}
+	return []wire.Query{wire.Text(`SELECT cleave.rewind_placeholders($1, $2, $3)`, d.Token(), meanings(r, name), start)}
 }
 
 var serialType = regexp.MustCompile(`^(small|big)?serial[248]?$`)

@@ -5,6 +5,9 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+
 	"cleave/internal/hot/batch"
 	"cleave/internal/hot/shape"
 	"cleave/internal/pg/wire"
@@ -12,6 +15,10 @@ import (
 
 // A rehearsal that finds its rows Ample has found enough for four times its rivals. Half of that is allotted among the routers: in a
 // rush, each answers its part of the next such updates with no trip to the store, until the queue recalls their rows.
+
+var allottedTotal = promauto.NewCounter(prometheus.CounterOpts{
+	Name: "cleave_hot_allotted_total", Help: "Those echoes that were blind updates, answered from an allotment.",
+})
 
 type allotmentKey struct {
 	script *script
@@ -34,7 +41,7 @@ func (d *Deferral) stepsOf(item *deferred, q wire.Query, rivals int) ([]shape.St
 		return nil, "", err
 	}
 	key, shares := allotmentKey{script: sc, modelKey: session}, false
-	if item.usual = d.use.habit.Rushed(d.hot.crowd); item.usual && d.use.exact && !d.Tx.HasWritten(item.at) {
+	if item.usual = d.use.habit.Rushed(d.hot.crowd); item.usual && d.use.exact && !d.use.amidLoans && !d.Tx.HasWritten(item.at) {
 		key.params, shares = sc.probe.Likeness(&q)
 	}
 	if shares {
@@ -42,7 +49,6 @@ func (d *Deferral) stepsOf(item *deferred, q wire.Query, rivals int) ([]shape.St
 			return steps, "", nil
 		}
 	}
-	began := time.Now()
 	p, obstacle, err := d.sendRehearsal(item.at, sc, q, false)
 	if p == nil {
 		return nil, obstacle, err
@@ -51,10 +57,10 @@ func (d *Deferral) stepsOf(item *deferred, q wire.Query, rivals int) ([]shape.St
 	if shares && steps != nil && !slices.ContainsFunc(steps, func(s shape.Step) bool {
 		return !s.Allowed || !s.Passes || !s.Repeats || !s.Plenty || !s.Ample || s.Taken
 	}) {
-		a := &allotment{steps: steps, seen: p.seen, began: began}
+		a := &allotment{steps: steps, seen: p.seen, began: p.began}
 		a.left.Store(int32(2 * rivals / len(d.Cluster.Routers)))
 		d.hot.allotments.Add(key, a)
-		sc.echoes.models.Store(session, &model{outcome: shape.Outcome{Step: steps[0]}, seen: p.seen, began: began})
+		sc.echoes.models.Store(session, &model{outcome: shape.Outcome{Step: steps[0]}, seen: p.seen, began: p.began})
 	} else if shares {
 		d.hot.allotments.Remove(key)
 	}
@@ -71,5 +77,6 @@ func (d *Deferral) allotted(key allotmentKey) []shape.Step {
 	}
 	d.noteSeen(a.seen, false)
 	echoesTotal.Inc()
+	allottedTotal.Inc()
 	return key.script.probe.Retimed(a.steps, d.clock.Time())
 }

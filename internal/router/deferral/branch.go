@@ -40,7 +40,7 @@ const (
 
 // branchOut readies a statement to run while updates stay deferred. If it cannot, it says why.
 func (d *Deferral) branchOut(r *state.Request) (shape.Obstacle, error) {
-	if r != d.running || !d.ordered() || d.holds() || r.Notifies || !d.learnsNothing(r) || slices.ContainsFunc(r.Writes, strategy.HasDeferrableTrigger) {
+	if r != d.running || !d.ordered() || d.holds() || r.Notifies || d.use.obstacle == errLogged || !d.learnsNothing(r) || slices.ContainsFunc(r.Writes, strategy.HasDeferrableTrigger) {
 		return errReadsOn, nil
 	}
 	if len(d.Tx.Savepoints()) > 0 { // its client could go on with what an error or an undone success has told it
@@ -56,10 +56,13 @@ func (d *Deferral) branchOut(r *state.Request) (shape.Obstacle, error) {
 		return item.isUpdate() && refers(r, item, func(*catalog.ForeignKey) bool { return true })
 	}):
 		return errRefers, nil // its key's lock would hold up the row's holders
-	case len(r.Sequences) > 0 && d.mayUpdateAfter(r):
+	case (len(r.Sequences) > 0 || d.use.errand.Errand != nil) && d.mayUpdateAfter(r):
 		return errBetween, nil // a further row may have had later ids by then
 	}
-	draws := namesOf(r.Sequences)
+	draws := namesOf(slices.DeleteFunc(slices.Clone(r.Sequences), func(sequence *catalog.Relation) bool { return sequence.Cached }))
+	if e := d.use.errand; e.Errand != nil {
+		draws = append(draws, "\x00rows of "+e.Table.Qualified)
+	}
 	if draws != nil {
 		d.ticket.drawing = draws
 		if ok, err := d.revealIDs(); !ok {
@@ -71,7 +74,7 @@ func (d *Deferral) branchOut(r *state.Request) (shape.Obstacle, error) {
 		return "", err
 	}
 	d.keys.Enforcer().Promised = d.isPromised
-	return "", d.awaitDraw(r, at, draws)
+	return "", d.awaitDraw(at, draws)
 }
 
 // refers says whether a statement writes a table that has such a key to a pending statement's table.
@@ -99,6 +102,8 @@ func (d *Deferral) learnsNothing(r *state.Request) bool {
 	switch {
 	case r.LastValue || r.State.SetsSequences || r.State.Handles:
 		return false
+	case d.mayRunErrand():
+		return true
 	case r.Kind == analyze.Insert:
 		return len(r.Reads)+len(r.Locks)+len(r.Changes) == 0
 	case u.template == nil || len(r.Rereads)+len(r.Steady)+len(r.Locks) > 0:
@@ -110,12 +115,13 @@ func (d *Deferral) learnsNothing(r *state.Request) bool {
 		u.ChangesOwn(&u.query, d.hasStored)
 }
 
-// hasStored says whether the transaction is known to have really inserted the row with a value in a unique column.
+// hasStored says whether the transaction is known to have inserted the row with a value in a unique column. If that is pending, it will run first.
 func (d *Deferral) hasStored(table *catalog.Relation, column *catalog.Column, value string) bool {
 	only, values := []*catalog.Column{column}, []string{value}
-	return slices.ContainsFunc(table.ReferencedBy, func(key *catalog.ForeignKey) bool {
-		return slices.Equal(key.ParentColumns, only) && d.keys.Enforcer().Inserted(key, values)
-	})
+	return d.owns(table, only, values) || !d.footing.lost && slices.ContainsFunc(d.footing.stored, func(item *deferred) bool { return item.hasRow(table, only, values) }) ||
+		slices.ContainsFunc(table.ReferencedBy, func(key *catalog.ForeignKey) bool {
+			return slices.Equal(key.ParentColumns, only) && d.keys.Enforcer().Inserted(key, values)
+		})
 }
 
 // mayUpdateAfter takes that for granted of a new statement, unless to lock the rows now would fail the tickets behind the transaction's.
@@ -138,22 +144,39 @@ func (d *Deferral) habitOf(r *state.Request) *hot.Habit {
 }
 
 // awaitDraw has a statement wait, in its store, until those ahead on the transaction's rows have drawn from its sequences.
-func (d *Deferral) awaitDraw(r *state.Request, at *store.Store, sequences []string) error {
+func (d *Deferral) awaitDraw(at *store.Store, sequences []string) error {
 	if sequences == nil {
 		return nil
 	}
+	if d.relationNamed(sequences[0]) != nil { // and not only an errand's rows
+		d.ticket.branchIn(at)
+	}
+	p := d.Tx.Participant(at)
+	p.Soiled = true
+	if _, err := d.Tx.Exec(p, d.ticket.newBaton()); err != nil {
+		return err
+	}
+	wait, err := d.askToDraw(sequences)
+	if wait != nil {
+		p.Owe(*wait)
+	}
+	return err
+}
+
+// newBaton returns the query that takes one.
+func (k *ticket) newBaton() wire.Query {
+	k.baton = -1<<62 - rand.Int64N(1<<62) //nolint:gosec // it need only differ from any other lock
+	return wire.Text(`SELECT pg_catalog.pg_advisory_lock($1)`, strconv.FormatInt(k.baton, 10))
+}
+
+// askToDraw gets a turn for a transaction that has its baton. It returns the query that waits for those ahead, if there are any.
+func (d *Deferral) askToDraw(sequences []string) (wait *wire.Query, _ error) {
 	k := &d.ticket
-	d.study.drewLive(r.Plan)
+	d.study.drewLive(sequences)
 	for _, sequence := range sequences {
 		if k.later[sequence]--; k.later[sequence] <= 0 {
 			delete(k.later, sequence)
 		}
-	}
-	k.branchIn(at)
-	p := d.Tx.Participant(at)
-	k.baton, p.Soiled = -1<<62-rand.Int64N(1<<62), true //nolint:gosec // it need only differ from any other lock
-	if _, err := d.Tx.Exec(p, wire.Text(`SELECT pg_catalog.pg_advisory_lock($1)`, strconv.FormatInt(k.baton, 10))); err != nil {
-		return err
 	}
 	stores, _ := d.places()
 	reply, err := d.askQueue(stores, &batch.Request{Request: queue.Request{
@@ -164,13 +187,15 @@ func (d *Deferral) awaitDraw(r *state.Request, at *store.Store, sequences []stri
 		for i, baton := range reply.Batons {
 			batons[i] = strconv.FormatInt(baton, 10)
 		}
-		p.Owe(wire.Text(awaitBatons, literal.Array(batons)))
+		wait = new(wire.Text(awaitBatons, literal.Array(batons)))
 	}
 	if k.turns++; err == nil && reply.Verdict != queue.Granted {
-		return d.doom(errPassed)
+		return wait, d.doom(errPassed)
 	}
-	return err
+	return wait, err
 }
+
+const dropBaton = `SELECT pg_catalog.pg_advisory_unlock($1)`
 
 const awaitBatons = `SELECT pg_catalog.pg_advisory_lock_shared(b), pg_catalog.pg_advisory_unlock_shared(b) FROM pg_catalog.unnest($1::pg_catalog.int8[]) b`
 
@@ -181,14 +206,14 @@ func (k *ticket) branchIn(at *store.Store) {
 }
 
 // drawsLive says whether an insert needs a sequence for which the ticket has a turn to come, and so no ids.
-func (d *Deferral) drawsLive(r *state.Request) bool {
-	return slices.ContainsFunc(r.Sequences, func(sequence *catalog.Relation) bool { return slices.Contains(d.ticket.live, sequence.Qualified) })
+func (d *Deferral) drawsLive(in *shape.Insertion) bool {
+	return slices.ContainsFunc(in.Slots, func(slot shape.Slot) bool { return slices.Contains(d.ticket.live, slot.Sequence.Qualified) })
 }
 
 // QueueDrawn follows a statement in its pipeline, and lets the next one draw.
 func (d *Deferral) QueueDrawn(p *txn.Participant) {
 	if p.Soiled {
-		p.Conn().QueueSilent(new(wire.Text(`SELECT pg_catalog.pg_advisory_unlock($1)`, strconv.FormatInt(d.ticket.baton, 10))))
+		p.Conn().QueueSilent(new(wire.Text(dropBaton, strconv.FormatInt(d.ticket.baton, 10))))
 	}
 }
 

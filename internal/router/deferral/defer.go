@@ -13,6 +13,7 @@ import (
 	"cleave/internal/router/state"
 	"cleave/internal/router/txn"
 	"cleave/internal/sql/analyze"
+	"cleave/internal/sql/catalog"
 	"cleave/internal/store"
 )
 
@@ -24,6 +25,8 @@ const (
 // hotUse is what the hot-row path has found out about a request.
 type hotUse struct {
 	*template
+	calling
+	errand   errand
 	query    wire.Query // with parameters in place of its literals
 	rows     []string   // that its key picks, if its parameters tell
 	exact    bool       // those are the names that the queue knows
@@ -32,10 +35,17 @@ type hotUse struct {
 	obstacle shape.Obstacle
 	awaited  bool // its client waits for its rows before it sends the rest of its transaction
 	borrows  bool // it wants them on loan
+	recalls  bool // it only asks for ids that its session has drawn
 	peeks    []peek
 	shows    []string // the sequences whose values its rehearsal draws for the client
 	kept     bool     // those would survive a failover
 	queued   bool     // it has asked the queue for them
+
+	amidLoans   bool // others have rows of its table handed on to them
+	followsLoan bool // its transaction had one before it
+	further     bool // and it wants another
+	byKey       bool // as in passenger
+	guessed     bool // the client has yet to send it
 }
 
 // answer is the outcome of an attempt to answer a statement without running it. With no tag it runs after all.
@@ -47,11 +57,18 @@ type answer struct {
 
 // TryDefer answers a statement without running it, if it can and that is worthwhile. It returns "" otherwise.
 func (d *Deferral) TryDefer(r *state.Request) (tag string, err error) {
+	defer d.giveBackAhead()
+	if err := d.sequences.CatchUp(r.Plan); err != nil {
+		return "", err
+	}
 	if err := d.beforeDraws(r.Plan); err != nil {
 		return "", err
 	}
 	if d.answering.start(); !d.studyHotUse(r) {
 		return "", nil
+	}
+	if d.use.Kind == shape.Draw {
+		return d.tryDraw(r)
 	}
 	if ok, err := d.awaitPause(r); !ok {
 		return "", err
@@ -60,7 +77,7 @@ func (d *Deferral) TryDefer(r *state.Request) (tag string, err error) {
 	if a.obstacle == errRedefined && err == nil {
 		a, err = d.rehearse(r)
 	}
-	switch {
+	switch a.doomed = a.doomed || a.obstacle == errBadValue; {
 	case err != nil:
 		return "", err
 	case a.doomed && len(d.Tx.Savepoints()) > 0: // the client could catch the error, and go on with what it has learnt
@@ -80,12 +97,18 @@ func (d *Deferral) TryDefer(r *state.Request) (tag string, err error) {
 
 // studyHotUse fills in d.use, and says whether the statement is worth a rehearsal.
 func (d *Deferral) studyHotUse(r *state.Request) bool {
-	if r.Kind < analyze.Select || r.Kind > analyze.Delete || r.Kind == analyze.Select && len(r.Locks) == 0 && len(d.items) == 0 || d.Tx.ChangedSchema {
+	if r.Kind < analyze.Select || r.Kind > analyze.Delete || r.Kind == analyze.Select && len(r.Locks) == 0 && len(d.items) == 0 && !r.State.Nextval || d.Tx.ChangedSchema {
 		return false
 	}
 	u := &d.use
 	if u.template, u.query = d.recognize(r); u.template == nil {
 		return false
+	}
+	if u.recalls = u.Kind == shape.Recall; u.recalls || u.Kind == shape.Draw {
+		if u.recalls || !d.sharesDraw(r) {
+			u.template = nil
+		}
+		return u.template != nil
 	}
 	if u.Kind == shape.Read {
 		return u.reading != nil && (d.ordered() || slices.ContainsFunc(u.reading.Tables, d.concerns))
@@ -108,9 +131,19 @@ func (d *Deferral) studyHotUse(r *state.Request) bool {
 	rushed := func(habit *hot.Habit) bool { return habit.Rushed(d.hot.crowd) }
 	contended := u.Kind == shape.Update && (d.hot.heat.Hot(table) || d.study.straggles && slices.ContainsFunc(d.study.leading, rushed))
 	rider := u.Kind == shape.Insert && r.EndsPipeline() && d.holds()
-	worth := d.Any() || contended || rider || !r.Alone && !d.study.isHot(d.hot.heat) && d.hot.leads(u.habit)
+	worth := d.Any() || contended || rider || !r.Alone && !d.study.isHot(d.hot.heat) && d.leadsToHotRow()
 	d.study.straggles = d.study.straggles || !worth && u.Kind == shape.Insert && d.study.first == nil
 	return worth
+}
+
+// leadsToHotRow says whether an update of a hot table is likely to follow. A rush is no sign of that for an update that is known to lead to none.
+func (d *Deferral) leadsToHotRow() bool {
+	if u := &d.use; u.Kind == shape.Update {
+		if led, known := u.habit.HasLed(d.hot.heat, func() bool { return false }); known {
+			return led
+		}
+	}
+	return d.hot.leads(d.use.habit)
 }
 
 // studyUpdate notes an update or a lock. In a flip or a failover the router may know of no owner yet. The update then
@@ -137,11 +170,18 @@ func (d *Deferral) countOnRows(u *hotUse, at *store.Store) {
 }
 
 func (st *study) inserted(u *hotUse, plan *analyze.Plan) {
+	st.filled = with(st.filled, u.Table.Qualified)
 	if st.lead(u.habit); st.first == nil {
 		return
 	}
 	st.sequel.Write(u.Table.Qualified)
 	for _, sequence := range plan.Sequences {
+		fills := func(c *catalog.Column) bool {
+			return c.Default != nil && slices.Contains(c.Default.Sequences, sequence)
+		}
+		if sequence.Cached || plan.State.Calls && !slices.ContainsFunc(u.Table.Columns, fills) && !strings.Contains(strings.ToLower(u.SQL), "nextval") {
+			continue // no ticket brings its ids
+		}
 		if st.sequel.Draws == nil {
 			st.sequel.Draws = map[string]int{}
 		}
@@ -150,12 +190,12 @@ func (st *study) inserted(u *hotUse, plan *analyze.Plan) {
 }
 
 // drewLive notes a statement that takes a turn at its sequences.
-func (st *study) drewLive(plan *analyze.Plan) {
+func (st *study) drewLive(sequences []string) {
 	if st.sequel.Live == nil {
 		st.sequel.Live = map[string]int{}
 	}
-	for _, sequence := range plan.Sequences {
-		st.sequel.Live[sequence.Qualified]++
+	for _, sequence := range sequences {
+		st.sequel.Live[sequence]++
 	}
 }
 
@@ -177,7 +217,7 @@ func (st *study) updated(u *hotUse, alone bool) {
 			habit.Precedes(u.Table.Qualified)
 		}
 	}
-	if st.sequel.More = st.sequel.Draws != nil; st.first == nil {
+	if st.sequel.More = st.sequel.Draws != nil || st.sequel.Live != nil; st.first == nil {
 		st.first = u.habit
 		st.first.Count(1)
 	} else {
@@ -201,6 +241,7 @@ func (st *study) isHot(heat *hot.Heat) bool { return slices.ContainsFunc(st.tabl
 
 // TeachHabits comes before a commit.
 func (d *Deferral) TeachHabits() {
+	d.Tx.MarkAhead(d.UpdatedTables())
 	for _, p := range d.Tx.Participants() {
 		if p.Wrote != nil {
 			d.hot.writings.note(p.Wrote)
@@ -211,7 +252,7 @@ func (d *Deferral) TeachHabits() {
 			habit.Precedes("")
 		}
 		st.sequel.Ticketed = d.ticket.taken
-		st.first.Shown(st.shown)
+		st.first.Shown(st.shown, d.isUnfitForLoans())
 		st.first.Learn(st.sequel)
 	}
 }
@@ -272,8 +313,6 @@ func (d *Deferral) rehearse(r *state.Request) (answer, error) {
 		return d.rehearseLoan(r, d.Tx.View.Place(u.keyed.Table.Group).Store)
 	case u.Kind == shape.Read:
 		return d.rehearseRead(r)
-	case d.drawsLive(r):
-		return answer{obstacle: errDrawsLive}, nil
 	}
 	if !d.enterDoor() {
 		return answer{}, sqlstate.Errorf(sqlstate.Retry, "hot rows are overloaded: more transactions want them than can be committed")
@@ -281,8 +320,12 @@ func (d *Deferral) rehearse(r *state.Request) (answer, error) {
 	d.hot.door.Waiting(1)
 	defer d.hot.door.Waiting(-1)
 	d.hot.foreseeFlip(u.Table.Group)
+	d.joinBacklog()
 	at, err := d.Tx.Locate(u.Table, true)
 	if err != nil {
+		return answer{}, err
+	}
+	if err := d.awaitLentToRehearse(r); err != nil {
 		return answer{}, err
 	}
 	if u.Kind == shape.Insert {
@@ -302,6 +345,7 @@ func (d *Deferral) rehearse(r *state.Request) (answer, error) {
 const (
 	errSortedIDs shape.Obstacle = "it is given an id that sorts by the clock"
 	errRedefined shape.Obstacle = "its table is being changed"
+	errBadValue  shape.Obstacle = "a value does not fit its column"
 )
 
 // bindRehearsal returns one execution of a rehearsal. More supplies the needs that are not the session's.
@@ -310,19 +354,24 @@ func (d *Deferral) bindRehearsal(r *state.Request, rehearsal *shape.Query, loose
 	if rehearsal.SpellsTime(&d.use.query) {
 		return q, "it may spell a time as a word", nil
 	}
-	if rehearsal.SortedIDs && d.ordered() {
+	if rehearsal.SortedIDs && d.ordered() && d.ticket.drawing == nil {
 		return q, errSortedIDs, nil
 	}
 	if err := d.clock.StartDeferredClock(r, rehearsal.ReadsTime(), loosely); err != nil {
 		return q, "", err
 	}
+	q, err = d.bind(rehearsal, more)
+	return q, "", err
+}
+
+func (d *Deferral) bind(rehearsal *shape.Query, more func(shape.Need) []byte) (wire.Query, error) {
 	locals, err := d.keeper.LocalSettings()
 	return rehearsal.Bind(&d.use.query, func(need shape.Need) []byte {
 		switch need.Kind { //nolint:exhaustive // the rest are the statement's
 		case shape.Time:
 			return d.clock.Time()
 		case shape.Token:
-			return []byte(d.Token)
+			return []byte(d.Token())
 		case shape.Setting:
 			if value, ok := locals[need.Name]; ok {
 				return append([]byte{}, value...)
@@ -330,7 +379,7 @@ func (d *Deferral) bindRehearsal(r *state.Request, rehearsal *shape.Query, loose
 			return nil
 		}
 		return more(need)
-	}), "", err
+	}), err
 }
 
 // rehearseIn runs a rehearsal where it sees the transaction's own writes. An error that it meets is left for the statement itself.
@@ -343,13 +392,17 @@ func (d *Deferral) rehearseIn(at *store.Store, sc *script, q wire.Query, drew bo
 }
 
 func (d *Deferral) sendRehearsal(at *store.Store, sc *script, q wire.Query, drew bool) (p *passenger, obstacle shape.Obstacle, err error) {
-	if d.Tx.HasWritten(at) {
+	switch {
+	case d.Tx.HasWritten(at):
 		p, err = d.rehearseInside(d.Tx.Participant(at), q)
-	} else {
-		p = d.ride(at, q)
-		if table := sc.written(); table != nil {
-			d.warmFollower(table.Relation, sc, q)
+	case d.ticket.drawing != nil:
+		p, err = d.rehearseInTurn(at, q)
+	default:
+		d.noteTrip(sc, q.ResultFormats)
+		if p = d.takeOutcome(&q); p == nil {
+			p = d.rideJointly(at, sc.joint, q)
 		}
+		d.foreseeScript(sc)
 	}
 	switch {
 	case err != nil:
@@ -362,9 +415,16 @@ func (d *Deferral) sendRehearsal(at *store.Store, sc *script, q wire.Query, drew
 		return nil, errRedefined, nil
 	case sqlstate.Of(p.err) == sqlstate.InsufficientPrivilege:
 		sc.denied.Store(d.Env.Role, true)
+	case d.ticket.taken && sc.insertion != nil && sc.insertion.Spec.OnInsert == nil && isBadValue(p.err): // to take its hot rows first would fail all later tickets
+		return nil, errBadValue, d.Tx.Interruption()
 	}
 	logRehearsal(q, p.err)
 	return nil, errUnrehearsed, d.Tx.Interruption()
+}
+
+func isBadValue(err error) bool {
+	code := sqlstate.Of(err)
+	return strings.HasPrefix(code, "22") || strings.HasPrefix(code, "23")
 }
 
 func (d *Deferral) rehearseInside(p *txn.Participant, q wire.Query) (*passenger, error) {

@@ -3,13 +3,19 @@
 // A transaction that updates a hot row defers that update, and as many of its other writes as it can:
 //
 //	defer.go    chooses the statements, and answers them from rehearsals (rehearse_*.go)
+//	calling.go  lets those run the application's functions
+//	firing.go   leaves their triggers to the batch
 //	ticket.go   keeps the ids that the client is given after a deferred update in the order of the row's queue
+//	claims.go   keeps the unique keys that it has taken when it gives its rows back
 //	branch.go   lets a statement that cannot be deferred run while the update stays so
+//	errand.go   lets an upsert or a delete do so too
 //	reads.go    lets a query do that, and has its answer confirmed
 //	savepoints.go keeps statements deferred across those
 //	undefer.go  runs deferred statements after all, ahead of any other that needs their rows
 //	flush.go    is how they then run
 //	loan.go     answers those that need a hot row's value, while the queue lends it the row
+//	ahead.go    makes their trips before they come, as forerun.go does for further rows
+//	lent.go     has other statements wait for the orders that such a borrower has seen
 //	hold.go     queues a statement that locks a hot row for itself
 //	guest.go    lets one that draws none of the members' ids have its row between two batches
 //	unqueued.go queues one that names no row, and has the first ticket wait for any that has not queued
@@ -58,16 +64,23 @@ type Deferral struct {
 
 // postponed is what a transaction has put off, and its dealings with the queue.
 type postponed struct {
+	waiting *state.Request // for which MakeWay is running what is deferred
+
 	items  []*deferred
 	seen   []batch.Seen
 	queue  batch.Txn
 	ticket ticket
+	claims claims
 	reads  []batch.Read
+
+	onlyEmptied []string // see noteEmptied
+
 	holding
 	borrowing
 	visit
 	footing    footing
 	committing bool
+	metFlip    bool   // the router's backlog counts it
 	broken     error  // an answer has turned out false, which no rollback to a savepoint can mend
 	inside     func() // counts it out of those that a pause waits for; nil until it has passed the router's door
 	resume     func() // ends the pause that its schema change has asked for
@@ -76,6 +89,7 @@ type postponed struct {
 	scarce    []string // see shouldYield
 	study     study
 	announced []string // tables
+	binding   []string // the settings that the policies of its hot tables read
 	bare      []bareLock
 	unseenIn  []*txn.Participant // see hasUnseenLocks
 	lockedIn  []string           // tables that it has locked, or locked rows of
@@ -93,8 +107,11 @@ type deferred struct {
 	final bool       // its answer cannot be taken back
 	ran   bool
 
-	rows  []*ownRow // of an insert
-	rides bool      // with its transaction's own commit
+	rows    []*ownRow // of an insert
+	amended *ownRow   // of an update of such a row that must really run, which has no rows: the values of its Spec's columns
+	rides   bool      // with its transaction's own commit
+
+	outdrawn bool // a later insert would have drawn ids, and will never run
 
 	request  state.Request // of an update
 	template *template
@@ -107,10 +124,12 @@ type deferred struct {
 
 // ownRow is a row whose insert is deferred.
 type ownRow struct {
-	values  [][]byte
-	hidden  []shape.Slot // whose values are still to be drawn
-	parents []batch.Parent
-	claims  []string // the values that it has of unique keys
+	values   [][]byte
+	inserted [][]byte     // as they were, if an amendment is to run after the insert
+	inputs   [][]byte     // of its Firing
+	hidden   []shape.Slot // whose values are still to be drawn
+	parents  []batch.Parent
+	claims   []string // the values that it has of unique keys
 }
 
 // study is what a transaction teaches the habits of its statements.
@@ -119,6 +138,8 @@ type study struct {
 	updates []*hot.Habit // those of them that are updates themselves
 	first   *hot.Habit   // of its first update by key
 	tables  []string     // that it has updated by key
+	filled  []string     // and that it has inserted into
+	length  int          // in statements, from its first update by key
 	sequel  hot.Sequel
 	shown   bool // it has needed the value of a row that it locks
 	// It has run an insert that the rest of its kind will defer. If it wasted a ticket, they would all fail.
@@ -220,6 +241,7 @@ func (d *Deferral) seenIn(at *store.Store) batch.Seen {
 func (d *Deferral) End(committed bool) {
 	d.cutAtHole()
 	d.queue.Leave(committed)
+	d.undoClaims(0)
 	d.endUnqueued()
 	d.endUnseen()
 	d.leaveDoor()

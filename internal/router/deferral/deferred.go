@@ -25,6 +25,9 @@ import (
 
 // ReadyDeferred runs, ahead of a commit, whatever cannot go in a batch.
 func (d *Deferral) ReadyDeferred() error {
+	for _, p := range d.Tx.Participants() {
+		d.spareReaders(p.Wrote)
+	}
 	shared := func(item *deferred) bool { return d.Tx.HasWritten(item.at) }
 	for d.committing = true; d.broken == nil && d.Any(); {
 		if d.isRiding() && !d.keys.ChecksLate() && len(d.Pinned) == 0 {
@@ -144,7 +147,7 @@ func (d *Deferral) CommitDeferred(voters []*txn.Participant) (err error) {
 			break
 		}
 	}
-	if err != nil {
+	if d.noteRepaid(reply, err); err != nil {
 		return err
 	}
 	d.Tx.Outcome = txn.Committed
@@ -201,7 +204,7 @@ func (d *Deferral) refusalOf(reply batch.Reply, err error, whole bool) error {
 func (d *Deferral) commitRequest() (r *batch.Request, stores []*store.Store, specs []*batch.Interned) {
 	work := &batch.Deferred{Stores: d.seen, Reads: d.reads}
 	r = &batch.Request{Deferred: work, Request: queue.Request{Want: queue.Commit, Rows: d.updatedRows(), Ticketed: d.ticket.taken, Does: d.pendingWrites()}}
-	r.Values = d.handOn(r.Rows)
+	r.Values, r.Heir = d.handOn(r.Rows), d.lenders != nil
 	for _, p := range d.Tx.Participants() {
 		r.Does = with(r.Does, p.Wrote...)
 	}
@@ -212,8 +215,11 @@ func (d *Deferral) commitRequest() (r *batch.Request, stores []*store.Store, spe
 		if !slices.Contains(specs, item.script.spec) {
 			specs = append(specs, item.script.spec)
 		}
+		if row := item.amended; row != nil {
+			work.Inserts = append(work.Inserts, batch.Insert{Spec: item.script.spec.Ref, Values: row.values, Inputs: row.inputs, Follows: len(work.Steps)})
+		}
 		for _, row := range item.rows {
-			work.Inserts = append(work.Inserts, d.batchRow(item, row))
+			work.Inserts = append(work.Inserts, d.batchRow(item, row, len(work.Steps)))
 			for _, slot := range row.hidden {
 				r.IDs, r.Sequences = true, with(r.Sequences, slot.Sequence.Qualified)
 			}
@@ -229,12 +235,14 @@ func (d *Deferral) commitRequest() (r *batch.Request, stores []*store.Store, spe
 			work.Steps = append(work.Steps, batch.Step{Spec: item.script.spec.Ref, Row: step.Row, Inputs: step.Inputs, Columns: step.Columns, Told: told})
 		}
 	}
+	d.noteFires(&r.Request)
+	d.noteEmptied(r.Does)
 	return r, stores, specs
 }
 
-func (d *Deferral) batchRow(item *deferred, row *ownRow) batch.Insert {
+func (d *Deferral) batchRow(item *deferred, row *ownRow, follows int) batch.Insert {
 	t := item.table
-	insert := batch.Insert{Spec: item.script.spec.Ref, Values: t.Stored(row.values), Parents: row.parents}
+	insert := batch.Insert{Spec: item.script.spec.Ref, Values: t.Stored(row.asInserted()), Parents: row.parents, Inputs: row.inputs, Follows: follows}
 	for _, slot := range row.hidden {
 		insert.Hidden = append(insert.Hidden, batch.Hidden{Value: t.StoredIndex(slot.Column), Sequence: slot.Sequence.Qualified, Type: t.Columns[slot.Column].BaseOID})
 	}

@@ -46,7 +46,7 @@ type model struct {
 
 // canEcho returns the key of the session's models.
 func (d *Deferral) canEcho(at *store.Store, sc *script) (key modelKey, ok bool) {
-	if sc.echoes.Echo == nil || d.Tx.HasWritten(at) || !d.Any() {
+	if sc.echoes.Echo == nil || d.Tx.HasWritten(at) || !d.Any() || len(sc.insertion.Slots) > 0 && !d.ordered() { // its rehearsal would draw
 		return key, false
 	}
 	key, err := d.modelKey()
@@ -117,7 +117,8 @@ func (e *echoes) keep(key modelKey, q *wire.Query, rows []shape.Row, seen batch.
 	}
 	m := &model{query: q.Clone(), seen: seen, began: began}
 	for _, row := range rows { // the transaction may go on to change its own
-		m.rows = append(m.rows, shape.Row{Values: slices.Clone(row.Values)})
+		row.Values = slices.Clone(row.Values)
+		m.rows = append(m.rows, row)
 	}
 	e.models.Store(key, m)
 }

@@ -1,21 +1,22 @@
 package deferral
 
 import (
+	"sync"
 	"time"
 
 	"cleave/internal/hot/batch"
 	"cleave/internal/pg/auth"
-	"cleave/internal/pg/wire"
-	"cleave/internal/router/state"
 	"cleave/internal/router/versions"
 	"cleave/internal/router/view"
-	"cleave/internal/sql/catalog"
 	"cleave/internal/store"
 	"cleave/internal/store/pool"
 )
 
 // ReadyForFlip gets what the session's work would need in a moving group's other store. It does not wait.
 func (d *Deferral) ReadyForFlip(place view.Place) {
+	if place.Imminent && d.hot.seated.Load() >= int64(4*d.hot.crowd) {
+		d.hot.foreseeFlips()
+	}
 	follower, err := d.Stores.Get(place.Peer)
 	if err == nil && d.Pools.Reserve(place.Store, follower, d.Login) && follower.Index > 0 {
 		go d.OIDs.Get(d.Life, follower, d.Tx.SchemaStamp()) //nolint:errcheck // the first use would try again
@@ -24,6 +25,7 @@ func (d *Deferral) ReadyForFlip(place view.Place) {
 
 // readyForFlips keeps a lease and connections on each store that follows one of a store's groups. It does not wait.
 func (h *HotRows) readyForFlips(pools *pool.Pools, owner *store.Store, login auth.Login) {
+	h.foreseeFlips()
 	for _, name := range h.Tracker.Latest().Followers(owner) {
 		if follower, err := h.Stores.Get(name); err == nil {
 			follower.Want()
@@ -32,54 +34,37 @@ func (h *HotRows) readyForFlips(pools *pool.Pools, owner *store.Store, login aut
 	}
 }
 
-// warmFollower has a moving table's other store prepare a rehearsal, every few seconds. It does not wait.
-// A new script is left alone at first, since it may have come with a flip, after which both stores are at their busiest.
-func (d *Deferral) warmFollower(table *catalog.Relation, sc *script, q wire.Query) {
-	const first, every = 2, 8
-	now := time.Now().Unix()
-	sc.warmed.CompareAndSwap(0, now+first-every)
-	last := sc.warmed.Load()
-	peer := d.Tx.View.Place(table.Group).Peer
-	if peer == "" || now < last+every || !sc.warmed.CompareAndSwap(last, now) {
-		return
+// foresight has the place for which each piece of work ahead of a flip was last done.
+type foresight struct{ done sync.Map }
+
+// due is true once before a hold, and once in it.
+func (f *foresight) due(work any, place view.Place) bool {
+	if last, _ := f.done.Load(work); last == place {
+		return false
 	}
-	follower, err := d.Stores.Get(peer)
-	settings, unknown := d.keeper.RehearsalSettings()
-	if err != nil || unknown != nil || !follower.Last().Valid() {
-		return
-	}
-	login, setUp, schema := d.Login, wire.Text(beginRehearsals, d.Tx.View.Epochs), d.Tx.SchemaStamp()
-	go func() {
-		var oids wire.Translator
-		if follower.Index > 0 {
-			if oids, err = d.OIDs.Get(d.Life, follower, schema); err != nil {
-				return
-			}
-		}
-		d.Pools.Warm(d.Life, follower, login, settings, d.hot.pipelines+2, func(conn *pool.Conn) {
-			if conn.Translator = oids; conn.Schema != schema {
-				conn.ForgetPrepared()
-				conn.Schema = schema
-			}
-			conn.QueueSilent(&setUp)
-			conn.QueueDescribe(&wire.Query{SQL: q.SQL, ParamOIDs: q.ParamOIDs})
-			conn.QueueSilent(new(batch.OpenTables([]string{table.Qualified})))
-			conn.QueueSync()
-			_, _ = conn.Receive(&state.Description{}, nil)
-		})
-	}()
+	last, _ := f.done.Swap(work, place)
+	return last != place
 }
 
-// foreseeFlip gets what deferred writes will need of a group's next owner, while a flip holds them.
+func (h *HotRows) foreseeFlips() {
+	for _, group := range h.Tracker.Latest().Imminent() {
+		h.foreseeFlip(group)
+	}
+}
+
+// foreseeFlip gets what a busy process will need of a group's next owner, once its flip is imminent.
 func (h *HotRows) foreseeFlip(group int) {
 	v := h.Tracker.Latest()
 	place := v.Place(group)
-	if place.Open || place.Peer == "" {
+	if !place.Imminent || place.Peer == "" || v.Catalog == nil { // as in a process that has just started
 		return
 	}
 	follower, err := h.Stores.Get(place.Peer)
-	if err != nil {
+	if err != nil || !h.foresight.due(group, place) {
 		return
+	}
+	if place.Open {
+		h.warmOwn(place.Store, follower)
 	}
 	for _, rel := range v.Catalog.Relations {
 		if rel.Group == group && h.heat.HasDeferredWrites(rel.Qualified) && h.foreseeDefinition(rel, follower) && h.Versions.Has(place.Store, rel, versions.Batched) {
@@ -87,6 +72,38 @@ func (h *HotRows) foreseeFlip(group int) {
 		}
 	}
 }
+
+// warmOwn opens the connections that barriers and commits between two stores will need. One that finds none free waits for a login.
+func (h *HotRows) warmOwn(stores ...*store.Store) {
+	for _, at := range stores {
+		if g, n := at.Want(), h.crowd+h.pipelines; !g.Valid() || int(g.Pool.Stat().TotalConns()) < n {
+			go batch.WarmOwn(at, n, 0)
+		}
+	}
+}
+
+func (d *Deferral) joinBacklog() {
+	if !d.metFlip && d.Tracker.Latest().AnyHeld() {
+		d.metFlip = true
+		d.hot.backlog.Add(1)
+	}
+}
+
+func (d *Deferral) leaveBacklog() {
+	if d.metFlip {
+		d.metFlip = false
+		d.hot.backlog.Add(-1)
+	}
+}
+
+// YieldToBacklog comes before work that would hold up the orders which a flip has just released. It spares a client that has a short timeout.
+func (d *Deferral) YieldToBacklog() {
+	if t := d.Env.Timeouts; d.inside == nil && d.held == nil && !isShort(t.Lock) && !isShort(t.Statement) && !d.Tracker.Latest().AnyHeld() {
+		d.hot.backlog.Yield(d.Tx.Context())
+	}
+}
+
+func isShort(timeout time.Duration) bool { return timeout > 0 && timeout < time.Second }
 
 // enterSequel comes before a transaction gets a hot row to itself. If it went on to meet a flip of another group, the orders that are
 // inside that group would wait for its row, the flip for them, and it for the flip.

@@ -75,7 +75,7 @@ func (d *Deferral) runDeferredAt(p *txn.Participant, items []*deferred) error {
 		return err
 	}
 	before, after := d.unbury(items[0])
-	results, err := d.Tx.Exec(p, slices.Concat(before, queries, after)...)
+	results, err := d.execTakingAlong(p, items, slices.Concat(before, queries, after))
 	if results = results[min(len(before), len(results)):]; len(results) < len(items) {
 		items[len(results)].noteFailure(err)
 	}
@@ -118,16 +118,16 @@ func (d *Deferral) queriesFor(p *txn.Participant, items []*deferred) ([]wire.Que
 			return nil, err
 		}
 		d.Tx.NoteUse(p, r.Plan)
+		d.noteWrites(r.Plan)
 		d.footing.noteRun(item)
 		d.keys.WatchLateWrites(r.Plan)
 		queries = append(queries, r.Query)
 		if item.sightOf != nil && item.table.Group != 0 { // it fires no trigger
 			checks = append(checks, txn.EnterQuery(item.table.Group))
 		}
-		if check := d.undisturbed(item); !slices.ContainsFunc(checks, func(q wire.Query) bool {
-			return q.SQL == check.SQL && slices.EqualFunc(q.Params, check.Params, slices.Equal)
-		}) {
-			checks = append(checks, check)
+		alike := slices.DeleteFunc(slices.Clone(items), func(other *deferred) bool { return !item.sharesCheck(other) })
+		if alike[0] == item {
+			checks = append(checks, d.undisturbed(alike))
 		}
 	}
 	return append(queries, checks...), nil
@@ -146,7 +146,9 @@ func (d *Deferral) requestFor(item *deferred) (*state.Request, error) {
 		if err != nil {
 			return nil, answeredEarly(err)
 		}
-		r.Statement = found[0]
+		if r.Statement = found[0]; item.request.Plan == nil { // for followDraws
+			item.request.Statement = r.Statement
+		}
 	}
 	if len(r.Writes) == 0 {
 		return nil, errOtherwise("Table " + item.table.Table + " has gone.")
@@ -157,6 +159,10 @@ func (d *Deferral) requestFor(item *deferred) (*state.Request, error) {
 // insertQuery returns the insert of the item's rows. It draws the ids that are still hidden.
 func (item *deferred) insertQuery() wire.Query {
 	q := wire.Query{ParamFormats: []int16{pgtype.BinaryFormatCode}}
+	if item.amended != nil {
+		q.SQL, q.Params = batch.RowSQL(item.script.insertion.Spec), item.amended.values
+		return q
+	}
 	lists := make([]string, len(item.rows))
 	for i, row := range item.rows {
 		var values []string
@@ -169,7 +175,7 @@ func (item *deferred) insertQuery() wire.Query {
 			case at >= 0:
 				values = append(values, "pg_catalog.nextval("+literal.Text(row.hidden[at].Sequence.Qualified)+")")
 			default:
-				q.Params = append(q.Params, row.values[column])
+				q.Params = append(q.Params, row.asInserted()[column])
 				values = append(values, "$"+strconv.Itoa(len(q.Params)))
 			}
 		}
@@ -179,18 +185,29 @@ func (item *deferred) insertQuery() wire.Query {
 	return q
 }
 
-// undisturbed returns the query that fails unless the item's table is as it was rehearsed. It follows a lock on that.
-func (d *Deferral) undisturbed(item *deferred) wire.Query {
-	t, digest := item.table.Target, "$4"
-	names := append(rowsOf(item), t.Table)
+// sharesCheck says whether two statements were rehearsed under one definition.
+func (item *deferred) sharesCheck(other *deferred) bool {
+	return item.script == other.script && item.isUpdate() == other.isUpdate() && (!item.isUpdate() || item.steps[0].Columns == other.steps[0].Columns)
+}
+
+// undisturbed returns the query that fails unless the table of such items is as it was rehearsed. It follows a lock on that.
+func (d *Deferral) undisturbed(items []*deferred) wire.Query {
+	item := items[0]
+	t, widened := item.table.Target, "false"
+	names := []string{t.Table}
+	for _, each := range items {
+		names = append(names, rowsOf(each)...)
+	}
 	if item.isUpdate() {
 		t, names = item.script.probe.Spec.Target, append(names, item.script.probe.Spec.Tables()[1:]...)
-		digest = "CASE WHEN " + shape.CountColumns("$2::pg_catalog.text") + " OPERATOR(pg_catalog.=) " + strconv.Itoa(item.steps[0].Columns) + " THEN $4 ELSE '' END"
+		widened = "planned[2] OPERATOR(pg_catalog.<>) '" + strconv.Itoa(item.steps[0].Columns) + "'"
 	} else {
-		names = append(names, item.script.insertion.Spec.Sequences...)
+		names = slices.Concat(names, item.script.insertion.Spec.Sequences, item.script.insertion.Spec.Tables()[1:])
 	}
-	q := wire.Text(`SELECT cleave.require_undisturbed($1, $2::pg_catalog.text::pg_catalog.regclass, $3, `+digest+`, $5, $6)`,
-		d.Token, t.Table, strconv.Itoa(t.Width), t.Digest, strconv.FormatInt(d.seenIn(item.at).Disturbance, 10))
+	matches, from := batch.PlannedDigest(t, "$4")
+	q := wire.Text(`SELECT cleave.require_undisturbed($1, $2::pg_catalog.text::pg_catalog.regclass, $3, CASE WHEN `+widened+` THEN '' WHEN `+matches+
+		` THEN NULL ELSE $4 END, $5, $6) FROM `+from,
+		d.Token(), t.Table, strconv.Itoa(t.Width), t.Digest, strconv.FormatInt(d.seenIn(item.at).Disturbance, 10))
 	q.Params, q.ParamFormats = append(q.Params, batch.ByteArrays(names)), []int16{0, 0, 0, 0, 0, pgtype.BinaryFormatCode}
 	return q
 }

@@ -35,7 +35,7 @@ func (d *Deferral) beforeDraws(p *analyze.Plan) error {
 	if d.of == nil {
 		return nil
 	}
-	hides, draws := hidesDraws(p), namesOf(p.Sequences)
+	hides, draws := hidesDraws(p), drawsOf(p)
 	if d.of.habit.Draws(draws, hides); !d.guest || p.Kind == analyze.Savepoint || p.Kind == analyze.Release || p.Kind == analyze.RollbackTo ||
 		!hides && len(with(slices.Clip(d.named), draws...)) == len(d.named) {
 		return nil
@@ -52,7 +52,7 @@ func (d *Deferral) holdAsGuest(at *store.Store, t *template, p *analyze.Plan, ro
 	r, spec := d.holdRequest(rows, nil), (*shape.Spec)(nil)
 	if table := t.Table.Qualified; d.hot.heat.Hot(table) && d.hot.heat.HasDeferredWrites(batchedIn(table)) {
 		d.of = cmp.Or(d.of, t)
-		d.of.habit.Draws(namesOf(p.Sequences), hidesDraws(p))
+		d.of.habit.Draws(drawsOf(p), hidesDraws(p))
 		if expected, known := d.of.habit.Visit(); (known || last) && !hidesDraws(p) && !d.ticket.taken && (last || !d.Any()) {
 			spec, r.Sequences = d.specOfGuest(at, t), with(expected, d.named...)
 		}
@@ -66,7 +66,7 @@ func (d *Deferral) holdAsGuest(at *store.Store, t *template, p *analyze.Plan, ro
 	guestsTotal.WithLabelValues(spec.Table).Inc()
 	participant := d.Tx.Participant(at)
 	participant.Locker = true
-	return d.queue.LockAsGuest(d.Token, spec, rows, reply.Lockers, func(q wire.Query) (wire.Result, error) {
+	return d.queue.LockAsGuest(d.Token(), spec, rows, reply.Lockers, func(q wire.Query) (wire.Result, error) {
 		results, err := d.Tx.Exec(participant, txn.EnterQuery(spec.Group), q)
 		if err != nil {
 			return wire.Result{}, err

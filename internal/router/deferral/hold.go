@@ -80,7 +80,7 @@ func (d *Deferral) giveBack() {
 	if (d.lent != nil || d.ticket.taken) && d.ordered() { // it must yet settle, or may roll back to a savepoint and commit
 		return
 	}
-	d.queue.End()
+	d.leaveQueue()
 	d.borrowing = borrowing{}
 	if d.ticket = (ticket{}); !d.Any() || d.sole && !d.ordered() {
 		d.held, d.sole = nil, false
@@ -94,11 +94,14 @@ func (d *Deferral) askQueue(stores []*store.Store, r *batch.Request, specs ...*b
 
 // question returns the rest of askQueue, which touches nothing of the session but its dealings with the queue.
 func (d *Deferral) question(t *batch.Txn, stores []*store.Store, r *batch.Request, specs ...*batch.Interned) func() (batch.Reply, error) {
+	d.giveBackAhead()
+	d.noteClaim(r.Request)
 	origin, err := d.queueOrigin()
 	if err != nil {
 		return func() (batch.Reply, error) { return batch.Reply{}, err }
 	}
 	r.Origin, r.Late = origin.Ref, d.Tx.IsLate()
+	r.Patient = (r.Want == queue.Ticket || r.Want == queue.Commit) && d.isPatient()
 	if plan := d.Attempt.Plan; plan != nil && (r.Want == queue.Hold || r.Want == queue.Approach) {
 		r.Kind, r.Spent = crc32.ChecksumIEEE([]byte(plan.Shape)), d.answering.total()
 	}
@@ -112,7 +115,7 @@ func (d *Deferral) question(t *batch.Txn, stores []*store.Store, r *batch.Reques
 	for i, at := range stores {
 		indexes[i] = at.Index
 	}
-	ctx, limit := d.Tx.Context(), d.Env.Timeouts.Lock
+	ctx, limit := d.boundsOf(r)
 	var moving []int
 	if (r.Want == queue.Hold || r.Want == queue.Approach) && d.held == nil {
 		d.enterSequel()
@@ -148,6 +151,14 @@ func (d *Deferral) question(t *batch.Txn, stores []*store.Store, r *batch.Reques
 	}
 }
 
+// boundsOf returns what ends a request's wait. No cancel is meant for a try.
+func (d *Deferral) boundsOf(r *batch.Request) (context.Context, time.Duration) {
+	if r.Try != 0 {
+		return d.Life, 0
+	}
+	return d.Tx.Context(), d.Env.Timeouts.Lock
+}
+
 // approach comes before a transaction runs what it has deferred in order to hold rows. In a crowd it first waits to be
 // near their turn, or that crowd would take all of the pools' connections from the orders for other rows.
 func (d *Deferral) approach(stores []*store.Store, rows []string) error {
@@ -178,7 +189,7 @@ func (d *Deferral) hold(stores []*store.Store, rows []string, leaves ...uint32) 
 func (d *Deferral) holdRequest(rows []string, leaves []uint32) *batch.Request {
 	return &batch.Request{Request: queue.Request{
 		Want: queue.Hold, Rows: rows, Ticketed: d.ticket.taken, Last: d.isLast(), Further: d.blocksHolders(), Leaves: leaves,
-		Guest: d.guest, Unreported: true, Sequences: d.named,
+		Guest: d.guest, Unreported: true, Sequences: d.named, Falters: d.falters(),
 	}}
 }
 
@@ -217,8 +228,10 @@ func (d *Deferral) EndTurn(r *state.Request, tag string, err error) error {
 	}
 	if d.Drawn(nil); err != nil {
 		d.giveBack()
+		d.failClaims()
 		return d.unlessOutread(err)
 	}
+	d.endErrand(r, tag)
 	if d.noteLocks(r, tag); r.MayWrite && d.holds() && d.rivals > 0 { // it may have been the last
 		d.Tx.StartBarriersToCommit()
 	}
@@ -281,7 +294,9 @@ func (d *Deferral) approachTurn() error {
 // TakeTurn comes before a statement that runs, and queues it if it locks rows of a hot table.
 func (d *Deferral) TakeTurn(r *state.Request) (err error) {
 	d.pauseDeferring(r)
-	d.spareReaders(r)
+	if r.Alone && r.MayWrite {
+		d.spareReaders(namesOf(r.Writes))
+	}
 	defer func() {
 		if err != nil {
 			d.endUnqueued()
@@ -319,6 +334,10 @@ func (d *Deferral) holdNamed(r *state.Request) error {
 	if u.queued = true; d.quiet && d.holds() && !d.guest && !d.ticket.taken && d.Env.Timeouts.Lock == 0 && r.EndsPipeline() && d.enterUnqueued(u.Table) {
 		d.holdMeanwhile(at, rows)
 		return nil
+	}
+	if d.held == nil {
+		d.enterSequel()
+		d.YieldToBacklog()
 	}
 	if u.exact {
 		return d.holdAsGuest(at, u.template, r.Plan, rows, r.Alone)

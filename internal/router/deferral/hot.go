@@ -1,8 +1,10 @@
 package deferral
 
 import (
+	"cmp"
 	"context"
 	"net/http"
+	"slices"
 	"sync"
 	"sync/atomic"
 
@@ -11,9 +13,11 @@ import (
 	"cleave/internal/base/rpc"
 	"cleave/internal/hot"
 	"cleave/internal/hot/batch"
+	"cleave/internal/hot/licence"
 	"cleave/internal/hot/shape"
 	"cleave/internal/pg/auth"
 	"cleave/internal/router/state"
+	"cleave/internal/router/view"
 	"cleave/internal/serve"
 	"cleave/internal/store"
 	"cleave/internal/store/pool"
@@ -31,17 +35,22 @@ type HotRows struct {
 	door       hot.Door
 	pause      *hot.Pause
 	writings   writings
+	foresight  foresight
+	backlog    hot.Backlog
 	service    *batch.Service // a coordinator's queue, or a router's for when no coordinator answers
 	queue      *batch.Client
+	licences   *licence.Waiter
 	habits     *lru.Cache[string, *hot.Habit] // by a statement's shape, so that they outlast a catalog
 	tables     *lru.Cache[tableKey, *definition]
 	learning   sync.Mutex   // a new template
 	seated     atomic.Int64 // see Seated
 	library    *shape.Library
 	answers    *lru.Cache[statementKey, *sync.Map]
-	scarce     sync.Map                   // its keys are the rows that a session has stopped yielding on
-	trueNames  *lru.Cache[string, string] // of rows, by their other names
-	shuttles   sync.Map                   // shuttleKey -> *shuttle
+	scarce     sync.Map                       // its keys are the rows that a session has stopped yielding on
+	trueNames  *lru.Cache[string, string]     // of rows, by their other names
+	shuttles   sync.Map                       // shuttleKey -> *shuttle
+	successors *lru.Cache[uint64, *successor] // by path
+	errands    *lru.Cache[errandKey, *shape.Errand]
 	allotments *lru.Cache[allotmentKey, *allotment]
 }
 
@@ -49,21 +58,28 @@ type HotRows struct {
 func NewHotRows(r *state.Shared, pools *pool.Pools, coordinators *rpc.Client) *HotRows {
 	h := &HotRows{Shared: r}
 	h.trueNames, _ = lru.New[string, string](maxShapes)
+	h.errands, _ = lru.New[errandKey, *shape.Errand](maxShapes)
 	h.allotments, _ = lru.New[allotmentKey, *allotment](maxShapes)
+	h.successors, _ = lru.New[uint64, *successor](maxShapes)
 	h.habits, _ = lru.New[string, *hot.Habit](maxShapes)
 	h.tables, _ = lru.New[tableKey, *definition](maxShapes)
 	h.answers, _ = lru.New[statementKey, *sync.Map](maxShapes)
 	routers := max(len(h.Cluster.Routers), 3)
 	h.crowd, h.pipelines = max(24/routers, 3), max(15/routers, 1)
+	h.backlog.Few = h.crowd
 	h.heat, h.pause = hot.NewHeat(), hot.NewPause()
 	committer, barrier := h.Transactions.ForBatches()
 	h.library = shape.NewLibrary(h.Stores, barrier, coordinators)
+	seeded := func(v *view.View) []*store.Store {
+		return slices.Compact(append([]*store.Store{h.Stores.First()}, v.Seeded...))
+	}
+	h.licences = licence.NewWaiter(h.Stores, coordinators, func() []*store.Store { return seeded(h.Tracker.Latest()) })
 	h.service = batch.NewService(batch.Cluster{
-		Stores: h.Stores, Committer: committer, Barrier: barrier, Pools: pools, Token: h.Token, Reread: h.reread,
+		Stores: h.Stores, Committer: committer, Barrier: barrier, Licences: h.licences, Pools: pools, Token: h.Token, Reread: h.reread, KeepCeilings: h.Transactions.KeepCeilings,
 		Using: func(at *store.Store, login auth.Login) { h.readyForFlips(pools, at, login) },
 		Picture: func() batch.Picture {
 			v := h.Tracker.Latest()
-			return batch.Picture{Catalog: v.Catalog, Epochs: v.Epochs, Owner: func(group int) (*store.Store, bool) {
+			return batch.Picture{Catalog: v.Catalog, Next: cmp.Or(v.Next, &view.View{}).Placement, Epochs: v.Epochs, Seeded: seeded(v), Owner: func(group int) (*store.Store, bool) {
 				return v.Place(group).Store, v.Place(group).Open
 			}, Follower: func(group int) string { return v.Place(group).Peer }}
 		},

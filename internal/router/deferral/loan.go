@@ -2,7 +2,6 @@ package deferral
 
 import (
 	"cmp"
-	"os"
 	"slices"
 	"strconv"
 	"time"
@@ -12,6 +11,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
 	"cleave/internal/cross/foreignkey"
+	"cleave/internal/hot"
 	"cleave/internal/hot/batch"
 	"cleave/internal/hot/queue"
 	"cleave/internal/hot/shape"
@@ -35,6 +35,7 @@ var loansTotal = promauto.NewCounterVec(prometheus.CounterOpts{
 const (
 	errNoLoan  shape.Obstacle = "its row cannot be lent, because it is changed or locked outside the queue"
 	errUnlent  shape.Obstacle = "its transaction has a row on loan, and then one that no key names or that follows an id"
+	errCold    shape.Obstacle = "its transaction has a row on loan, and then locks one of a table that is not hot"
 	errAmiss   shape.Obstacle = "it misses a row that is on loan, or fails on it"
 	errTouched shape.Obstacle = "it reads a column that a trigger may have set"
 	errBare    shape.Obstacle = "it locks a row and leaves it as it was"
@@ -42,22 +43,23 @@ const (
 
 // borrowing is a transaction's standing as a borrower.
 type borrowing struct {
-	lent    map[string]shape.Value // by row, after its own statements
-	lenders []*store.Store         // of the rows that others, who may yet fail, have handed on to it
-	excused bool                   // it turns holder for no fault of its kind's
+	lent     map[string]shape.Value // by row, after its own statements
+	lenders  []*store.Store         // of the rows that others, who may yet fail, have handed on to it
+	excused  bool                   // it turns holder for no fault of its kind's
+	presumed []string               // rows whose stored values it has from before its statement came
+
+	forerun  forerun
+	ahead    *ahead
+	lookedAt int // how many statements it had deferred by then
 }
 
 // lentIn is announced as a table is. No store shows that a row is on loan, so other updates of that table ask the queue.
 func lentIn(table string) string { return "\x00lent " + table }
 
-// lends is off by default. Loans about double the rate of a checkout that needs its row's value. But a borrower sees orders that other
-// connections still miss, against P6, and cold rows get lent too. Turn it on once barriers wait for those orders: see journal/loans.md.
-var lends = os.Getenv("CLEAVE_EXPERIMENT_LOANS") == "1"
-
 // wantsLoan says whether an update, or a query that locks, should have its rows on loan.
 func (d *Deferral) wantsLoan(r *state.Request) bool {
 	u, st := &d.use, &d.study
-	if !lends || r.Alone || r.Kind == analyze.Delete {
+	if r.Alone || r.Kind == analyze.Delete {
 		return false
 	}
 	needs := u.Kind == shape.Lock || u.awaited
@@ -68,6 +70,14 @@ func (d *Deferral) wantsLoan(r *state.Request) bool {
 		return true
 	}
 	return (u.exact || len(u.rows) == 1) && d.held == nil && !d.ordered() && !d.ticket.taken && unwritten && st.first.Borrows(needs)
+}
+
+// isUnfitForLoans comes at a commit. A loan in a table that is not hot would send all of its writers through the queue.
+func (d *Deferral) isUnfitForLoans() bool {
+	st := &d.study
+	return st.length > hot.LongestLoan || st.shown && slices.ContainsFunc(st.tables[1:], func(table string) bool {
+		return !d.hot.heat.Hot(table) && !slices.Contains(st.filled, table)
+	})
 }
 
 // readsBack says whether a query is of rows that the transaction has on loan. If it has only updated them, the next of its kind will borrow.
@@ -94,6 +104,9 @@ func (d *Deferral) rehearseLoan(r *state.Request, at *store.Store) (answer, erro
 	if !exact && len(rows) != 1 || d.Tx.HasWritten(at) || r.Opaque && u.Kind != shape.Update {
 		return answer{obstacle: errUnlent}, nil
 	}
+	if d.lent != nil && u.Kind != shape.Read && !d.hot.heat.Hot(u.Table.Qualified) {
+		return answer{obstacle: errCold}, nil
+	}
 	sc, obstacle := d.scriptForBatch(r, at, d.scriptOfLoan)
 	if obstacle != "" {
 		return answer{obstacle: obstacle}, nil
@@ -104,6 +117,7 @@ func (d *Deferral) rehearseLoan(r *state.Request, at *store.Store) (answer, erro
 		}
 	}
 	d.announce(lentIn(sc.loan.Table.Table))
+	u.byKey = true
 	a := &attempt{Deferral: d, request: r, at: at, script: sc, rows: rows, exact: exact}
 	if err := a.underTrueName(a.borrowAndEvaluate); err != nil || a.obstacle != "" {
 		d.excused = a.obstacle == errNoLoan || a.obstacle == errAmiss
@@ -149,7 +163,7 @@ func (a *attempt) underTrueName(borrow func() error) error {
 }
 
 func (a *attempt) borrowAndEvaluate() error {
-	wanted := slices.DeleteFunc(slices.Clone(a.rows), func(row string) bool { _, has := a.lent[row]; return has })
+	wanted := a.unlent(a.rows)
 	switch {
 	case len(wanted) == 0:
 		return a.evaluate()
@@ -157,17 +171,14 @@ func (a *attempt) borrowAndEvaluate() error {
 		a.obstacle = errUnlent
 		return nil
 	}
-	ask, began, early := a.askForLoan(wanted, false), time.Now(), a.use.rivals == 0 || a.lacksModel()
-	var failed error
-	if early { // the stored rows will do if nobody is ahead, and else give a model
-		ask = meanwhile(ask)
-		failed = a.evaluate()
-	}
-	reply, err := ask()
-	if granted, err := a.takeLoans(wanted, reply, cmp.Or(err, failed)); !granted {
+	reply, evaluated, err := a.askAndEvaluate(wanted)
+	if granted, err := a.takeLoans(wanted, reply, err); !granted {
 		return err
 	}
-	if !early || slices.ContainsFunc(reply.Loans, func(l queue.Loan) bool { return l.Idle <= time.Since(began) }) {
+	if slices.ContainsFunc(reply.Loans, func(l queue.Loan) bool { return l.Idle <= time.Since(evaluated) }) {
+		if stored := reply.Loans[0].Stored; stored != nil && a.script.loan.Reckoning != nil && !shape.HasTouched(stored) {
+			a.lent[wanted[0]], a.presumed = stored, append(a.presumed, wanted[0])
+		}
 		if err := a.evaluate(); err != nil {
 			return err
 		}
@@ -180,6 +191,37 @@ func (a *attempt) borrowAndEvaluate() error {
 		return err
 	}
 	return a.evaluate()
+}
+
+// askAndEvaluate asks for rows. If it has evaluated the stored ones meanwhile, it says when that began.
+func (a *attempt) askAndEvaluate(wanted []string) (_ batch.Reply, evaluated time.Time, failed error) {
+	early := a.use.rivals == 0 || a.lacksModel() // the stored rows will do if nobody is ahead, and else give a model
+	var ask func() (batch.Reply, error)
+	answered := make(chan struct{})
+	if a.use.further = a.lent != nil; a.takeGranted(wanted) {
+		ask, early = func() (batch.Reply, error) { return a.ahead.reply, nil }, a.ahead.outcome != nil
+	} else {
+		question := a.askForLoan(wanted, false)
+		ask = meanwhile(func() (batch.Reply, error) {
+			defer close(answered)
+			return question()
+		})
+	}
+	if early {
+		evaluated = time.Now()
+		if a.ahead != nil && a.ahead.outcome != nil {
+			evaluated, a.presumed = a.ahead.outcome.began, append(a.presumed, wanted...)
+		}
+		failed = a.evaluate()
+	}
+	if a.ahead != nil {
+		a.ahead.outcome = nil
+	}
+	if !a.use.further {
+		a.forerunUntil(answered)
+	}
+	reply, err := ask()
+	return reply, evaluated, cmp.Or(err, failed)
 }
 
 // meanwhile begins a question, and returns what waits for its answer.
@@ -197,8 +239,27 @@ func meanwhile(ask func() (batch.Reply, error)) func() (batch.Reply, error) {
 	}
 }
 
+func (d *Deferral) unlent(rows []string) []string {
+	return slices.DeleteFunc(slices.Clone(rows), func(row string) bool { _, has := d.lent[row]; return has })
+}
+
+func (d *Deferral) valuesOf(rows []string) []shape.Value {
+	values := make([]shape.Value, len(rows))
+	for i, row := range rows {
+		values[i] = d.lent[row]
+	}
+	return values
+}
+
+func (d *Deferral) loanRequest(rows []string) queue.Request {
+	return queue.Request{Want: queue.Hold, Rows: rows, Sole: true, Borrows: true, Further: d.lent != nil}
+}
+
 func (a *attempt) askForLoan(rows []string, taken bool) func() (batch.Reply, error) {
-	r := queue.Request{Want: queue.Hold, Rows: rows, Sole: true, Borrows: true, Further: a.lent != nil, Taken: taken}
+	r := a.loanRequest(rows)
+	if r.Taken = taken; a.lent == nil {
+		r.Likely = a.planForerun(a.script)
+	}
 	return a.question(&a.queue, []*store.Store{a.at}, &batch.Request{Request: r}, a.script.sight.spec)
 }
 
@@ -217,7 +278,7 @@ func (a *attempt) takeLoans(rows []string, reply batch.Reply, err error) (grante
 	a.held, a.sole = append(a.held, rows...), true
 	for i, l := range reply.Loans {
 		if a.lent[rows[i]] = l.Value; l.Value != nil {
-			a.lenders = append(a.lenders, a.at)
+			a.lenders, a.presumed = append(a.lenders, a.at), slices.DeleteFunc(a.presumed, func(row string) bool { return row == rows[i] })
 		}
 		loansTotal.WithLabelValues(a.script.loan.Table.Table, strconv.FormatBool(l.Value != nil)).Inc()
 	}
@@ -226,13 +287,10 @@ func (a *attempt) takeLoans(rows []string, reply batch.Reply, err error) (grante
 
 // evaluate gives the attempt its outcomes, or an obstacle.
 func (a *attempt) evaluate() error {
-	loan, values := a.script.loan, make([]shape.Value, len(a.rows))
-	a.outcomes = nil
-	for i, row := range a.rows {
-		if values[i] = a.lent[row]; !loan.Knows(values[i]) {
-			a.obstacle = errTouched
-			return nil
-		}
+	loan, values := a.script.loan, a.valuesOf(a.rows)
+	if a.outcomes = nil; slices.ContainsFunc(values, func(v shape.Value) bool { return !loan.Knows(v) }) {
+		a.obstacle = errTouched
+		return nil
 	}
 	q, obstacle, err := a.bindRehearsal(a.request, &loan.Query, false, func(need shape.Need) []byte { return loan.Supply(values, need) })
 	if a.obstacle = obstacle; obstacle != "" || err != nil {
@@ -243,7 +301,6 @@ func (a *attempt) evaluate() error {
 	if err != nil || a.reckon(key, &q) {
 		return err
 	}
-	began := time.Now()
 	p, obstacle, err := a.sendRehearsal(a.at, a.script, q, false)
 	if a.obstacle = obstacle; obstacle != "" || err != nil {
 		return err
@@ -252,8 +309,8 @@ func (a *attempt) evaluate() error {
 		return !slices.Contains(a.rows, o.Row) || len(o.Sight) > maxDeferredSize
 	}) {
 		a.obstacle = errAmiss
-	} else if loan.Reckoning != nil {
-		a.script.echoes.models.Store(key, &model{outcome: a.outcomes[0], seen: p.seen, began: began})
+	} else if last := a.script.echoes.model(key); loan.Reckoning != nil && (last == nil || last.began.Before(p.began)) {
+		a.script.echoes.models.Store(key, &model{outcome: a.outcomes[0], seen: p.seen, began: p.began})
 	}
 	return nil
 }
@@ -293,7 +350,7 @@ func (a *attempt) keep() string {
 	}
 	a.announce(loan.Table.Table)
 	if loan.Update != nil {
-		a.expectTriggers(update)
+		a.expectTriggers(update, update.request.Plan)
 		a.putOff(r, update)
 	} else {
 		a.describeRehearsed(r, a.script)
@@ -326,38 +383,8 @@ func (d *Deferral) scriptOfLoan(t *template, at *store.Store) (*script, shape.Ob
 			return nil
 		}
 		sc.spec = batch.Intern(sc.probe.Spec)
-		return d.checkFold(t, at, sc.probe.Spec)
+		return d.hot.checkFold(t, at, sc.probe.Spec)
 	})
-}
-
-// claimMeanwhile has a borrower claim, during an insert's rehearsal, the keys that refer to its rows. It returns what waits for that.
-// Any other answer than a plain grant is left for the usual claim to get again.
-func (d *Deferral) claimMeanwhile(at *store.Store, sc *script, ids []int64) func() error {
-	var names []string
-	if key, ok := d.canEcho(at, sc); ok && d.lent != nil && sc.echoes.model(key) != nil {
-		m, t := sc.echoes.model(key), sc.insertion.Table
-		for _, row := range sc.echoes.Rows(m.rows, &m.query, &d.use.query, d.clock.Time(), ids) {
-			for _, claim := range sc.insertion.Foresee(row.Values) {
-				if slices.ContainsFunc(row.Parents, func(parent shape.Parent) bool {
-					key := t.Relation.ForeignKeys[parent.Reference]
-					return t.Covers(claim, key) && d.updates(at, key, parent.Values)
-				}) {
-					names = append(names, claim.Name)
-				}
-			}
-		}
-	}
-	if names == nil {
-		return func() error { return nil }
-	}
-	answer := meanwhile(d.question(&d.queue, []*store.Store{at}, &batch.Request{Request: queue.Request{Want: queue.Claim, Rows: names}}))
-	return func() error {
-		reply, err := answer()
-		if err == nil && reply.Verdict == queue.Granted {
-			d.use.claimed = names
-		}
-		return err
-	}
 }
 
 // changes says whether a pending update is of a row.
@@ -371,7 +398,7 @@ func (d *Deferral) hasBareSight() bool {
 }
 
 // handOn readies the sights for a batch, and returns the values that the transaction leaves.
-func (d *Deferral) handOn(rows []string) (values []queue.Value) {
+func (d *Deferral) handOn(rows []string) []queue.Value {
 	if d.lent == nil {
 		return nil
 	}
@@ -380,11 +407,14 @@ func (d *Deferral) handOn(rows []string) (values []queue.Value) {
 			item.script = item.sightOf.firedSight
 		}
 	}
-	for _, row := range rows {
-		values = append(values, d.lent[row])
+	return d.valuesOf(rows)
+}
+
+// noteRepaid follows a batch's answer. A kind whose loans its batches refuse soon stops borrowing.
+func (d *Deferral) noteRepaid(reply batch.Reply, err error) {
+	if d.lent != nil && (err == nil || reply.Refusal != "") {
+		d.study.first.Repaid(err != nil)
 	}
-	d.study.first.Repaid(false)
-	return values
 }
 
 // lockQuery returns the statement that has a sight's effect.
@@ -413,7 +443,10 @@ func (d *Deferral) lockLoans(turnHolder func() error) error {
 			excluding = append(excluding, item)
 		}
 	}
-	err := turnHolder()
+	err := d.awaitLenders(false)
+	if err == nil {
+		err = turnHolder()
+	}
 	for i := 0; err == nil && i < len(excluding); i++ {
 		start := d.Out.Mark()
 		_, err = d.run(&excluding[i].request)
@@ -440,20 +473,33 @@ func (d *Deferral) Settle(err error) error {
 	if d.lent == nil || err != nil && !isStatementsOwn(err) {
 		return err
 	}
-	if d.lenders != nil {
-		reply, lost := d.askQueue(d.lenders, &batch.Request{Request: queue.Request{Want: queue.Settle, Last: err == nil}})
-		if d.lenders = nil; lost != nil || reply.Verdict != queue.Granted {
-			return d.doom(errBelied)
-		}
+	if err == nil && !d.sightsHold(d.presumed) {
+		return d.doom(errBelied)
 	}
-	if err != nil && !d.sightsHold() {
+	if belied := d.awaitLenders(err == nil); belied != nil {
+		return belied
+	}
+	if err != nil && !d.sightsHold(d.held) {
 		return d.doom(errBelied)
 	}
 	return err
 }
 
-// sightsHold compares them with the stored rows, in the columns that the transaction had not set.
-func (d *Deferral) sightsHold() bool {
+// awaitLenders waits until those whose values the transaction has seen are committed. Last says that it gives its rows back.
+func (d *Deferral) awaitLenders(last bool) error {
+	if d.lenders == nil {
+		return nil
+	}
+	reply, lost := d.askQueue(d.lenders, &batch.Request{Request: queue.Request{Want: queue.Settle, Last: last}})
+	if lost != nil || reply.Verdict != queue.Granted {
+		return d.doom(errBelied)
+	}
+	d.lenders = nil
+	return nil
+}
+
+// sightsHold compares those of some rows with the stored ones, in the columns that the transaction had not set.
+func (d *Deferral) sightsHold(rows []string) bool {
 	set := map[string][]int{}
 	return !d.has(func(item *deferred) bool {
 		if item.sightOf == nil {
@@ -462,9 +508,12 @@ func (d *Deferral) sightsHold() bool {
 			}
 			return false
 		}
+		if !slices.Contains(rows, item.steps[0].Row) {
+			return false
+		}
 		loan, step, binary := item.sightOf.loan, item.steps[0], []int16{pgtype.BinaryFormatCode}
 		_, key := shape.SplitRowName(step.Row)
-		found := d.readOutside([]*catalog.Relation{item.table.Relation}, wire.Query{SQL: loan.LookSQL, Params: key, ParamFormats: binary, ResultFormats: binary})
+		found := d.readDecided([]*catalog.Relation{item.table.Relation}, wire.Query{SQL: loan.LookSQL, Params: key, ParamFormats: binary, ResultFormats: binary})
 		return found == nil || len(found[0].Rows) == 0 || !loan.Agree(step.Inputs[0], found[0].Rows[0][0], set[step.Row])
 	})
 }

@@ -19,3 +19,7 @@ var (
 		Name: "cleave_hot_waiting", Help: "Transactions that are waiting for the queue of a table's rows, or for their batch.",
 	}, []string{"table"})
 )
+
+var jointTotal = promauto.NewCounter(prometheus.CounterOpts{
+	Name: "cleave_hot_joint_rehearsals_total", Help: "Rehearsals that shared one execution with those of other transactions.",
+})

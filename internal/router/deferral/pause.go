@@ -23,6 +23,7 @@ func (d *Deferral) enterDoor() bool {
 }
 
 func (d *Deferral) leaveDoor() {
+	d.leaveBacklog()
 	if d.inside != nil {
 		d.hot.door.Leave()
 		d.inside()

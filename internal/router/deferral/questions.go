@@ -1,6 +1,7 @@
 package deferral
 
 import (
+	"slices"
 	"time"
 
 	"cleave/internal/router/state"
@@ -10,7 +11,12 @@ import (
 // This file is what the rest of the router asks and tells.
 
 // Meet comes before anything else is done with one of the client's statements.
-func (d *Deferral) Meet(r *state.Request) { d.running, d.use = r, hotUse{} }
+func (d *Deferral) Meet(r *state.Request) {
+	d.meetAhead(r != nil)
+	if d.running, d.use = r, (hotUse{followsLoan: d.lent != nil}); d.study.first != nil && r != nil {
+		d.study.length++
+	}
+}
 
 // Wants says whether a statement that the client has sent behind the present one is worth a rehearsal.
 func (d *Deferral) Wants(r *state.Request) bool {
@@ -55,17 +61,27 @@ func (d *Deferral) DrewOn(at *store.Store) int64 { return d.seenIn(at).Run }
 
 // WillDraw says whether a pending statement has yet to draw.
 func (d *Deferral) WillDraw() bool {
-	return d.has(func(item *deferred) bool { return item.rides || hidesIDs(item) })
+	return d.has(func(item *deferred) bool {
+		return item.rides || hidesIDs(item) || !item.isUpdate() && item.drawsInBatch()
+	})
 }
 
-// UpdatedTables are those that the transaction has updated by key.
-func (d *Deferral) UpdatedTables() []string { return d.study.tables }
+// UpdatedTables are those that the transaction has updated by key, from the first that is hot. That one's store should decide,
+// as it does for batches. If it were ever prepared, all readers of the hot table would need the barrier.
+func (d *Deferral) UpdatedTables() []string {
+	tables := d.study.tables
+	if len(tables) < 2 {
+		return tables
+	}
+	return tables[max(slices.IndexFunc(tables, d.hot.heat.Hot), 0):]
+}
 
-// LeaveQueue hands on the rows that the queue has granted, once the commit is decided. A guest stays until that is finished,
-// since the next batch has passed its barriers already.
-func (d *Deferral) LeaveQueue() {
+// LeaveQueue hands on the rows that the queue has granted, once the commit has been sent to its decider.
+func (d *Deferral) LeaveQueue(decider *store.Store, committed bool) {
 	if !d.guest {
 		d.queue.End()
+	} else if committed && !slices.ContainsFunc(d.visited, func(at *store.Store) bool { return at != decider }) {
+		d.queue.Decided(decider.Name)
 	}
 }
 

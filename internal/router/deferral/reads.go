@@ -6,11 +6,12 @@ import (
 	"sync"
 	"time"
 
+	"cleave/internal/base/sleep"
+	"cleave/internal/hot"
 	"cleave/internal/hot/batch"
 	"cleave/internal/hot/shape"
 	"cleave/internal/pg/auth"
 	"cleave/internal/pg/wire"
-	"cleave/internal/router/state"
 	"cleave/internal/sql/catalog"
 	"cleave/internal/store"
 	"cleave/internal/store/pool"
@@ -24,6 +25,8 @@ const errUnsteady shape.Obstacle = "it reads a table that checkouts write, or th
 const (
 	oftenWithin = 2 * time.Second // of the last write, another makes a table unsteady
 	unsteadyFor = 10 * time.Second
+
+	lastReaderWithin = 1500 * time.Millisecond // of a table's turning unsteady, those that have relied on it are done
 )
 
 // These names are announced as tables are.
@@ -72,6 +75,8 @@ func (d *Deferral) pendingWrites() (tables []string) {
 	for item := range d.pending {
 		if tables = with(tables, item.table.Table); item.isUpdate() {
 			tables = with(tables, namesOf(item.request.Writes)...)
+		} else if item.firing() != nil {
+			tables = with(tables, item.script.insertion.Spec.Tables()...)
 		}
 	}
 	return tables
@@ -107,6 +112,14 @@ func (d *Deferral) storeOf(relations []*catalog.Relation, writer bool) (only *st
 
 // readOutside runs queries of stored rows outside the transaction. It returns nil if they fail, or their tables move.
 func (d *Deferral) readOutside(tables []*catalog.Relation, queries ...wire.Query) []wire.Result {
+	if _, err := d.awaitLentIn(tables...); err != nil {
+		return nil
+	}
+	return d.readDecided(tables, queries...)
+}
+
+// readDecided is readOutside that waits for no undecided order.
+func (d *Deferral) readDecided(tables []*catalog.Relation, queries ...wire.Query) []wire.Result {
 	at, _ := d.storeOf(tables, true) // as for a writer, a flip then waits. The statement itself meets any error again.
 	if at == nil || d.Tx.AwaitBarrierAt(d.Tx.Context(), at, namesOf(tables)) != nil {
 		return nil
@@ -182,20 +195,31 @@ func (h *HotRows) reread(ctx context.Context, at *store.Store, login auth.Login,
 	return results, err
 }
 
-// spareReaders comes before a statement that runs. If it writes a table that deferring transactions have read, it waits for those.
+// announceReads comes before a read of steady tables. The first such waits until their writers must have heard of it.
+func (d *Deferral) announceReads(tables []*catalog.Relation) {
+	var wait time.Duration
+	for _, table := range tables {
+		d.announce(reliedOn(table.Qualified))
+		wait = max(wait, hot.SpreadsIn-d.hot.heat.DeferredFor(reliedOn(table.Qualified)))
+	}
+	if wait > 0 {
+		sleep.For(d.Tx.Context(), wait)
+	}
+}
+
+// spareReaders comes before writes of these tables are committed. If deferring transactions have read one, it waits for those.
 // If that is often so, it has the next ones lock their rows before they read it.
-func (d *Deferral) spareReaders(r *state.Request) {
+func (d *Deferral) spareReaders(tables []string) {
 	heat := d.hot.heat
-	for _, table := range r.Writes {
-		name := table.Qualified
+	for _, name := range tables {
 		if !heat.HasDeferredWrites(reliedOn(name)) && !heat.HasDeferredWrites(unsteady(name)) {
 			continue
 		}
-		waits := d.resume == nil && d.inside == nil && !d.blocksHolders() && !heat.HasDeferredWrites(unsteady(name))
 		if d.hot.writings.areFrequent(name) {
 			d.announce(unsteady(name))
 		}
-		if waits {
+		if d.resume == nil && !d.ticket.taken && d.held == nil && !d.blocksHolders() && heat.DeferredFor(unsteady(name)) < lastReaderWithin {
+			d.leaveDoor() // or it would wait for itself
 			ctx, cancel := d.withinLockTimeout()
 			d.resume = d.hot.pause.Begin(ctx)
 			cancel()

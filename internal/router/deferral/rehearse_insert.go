@@ -5,7 +5,6 @@ import (
 	"errors"
 	"slices"
 	"strconv"
-	"time"
 
 	"cleave/internal/cross/foreignkey"
 	"cleave/internal/hot/batch"
@@ -30,23 +29,12 @@ func (d *Deferral) rehearseInsert(r *state.Request, at *store.Store) (answer, er
 		return answer{obstacle: obstacle}, nil
 	}
 	in := sc.insertion
-	hides := d.ordered() && !d.ticket.drew && !d.sequences.AsksForSequences() && !slices.ContainsFunc(in.Slots, func(slot shape.Slot) bool { return !slot.Hidden })
-	var ids []int64
-	if d.ordered() && !hides && len(in.Slots) > 0 {
-		var err error
-		d.feed(in.Table.Relation)
-		if ids, err = d.takeIDs(in.Slots); ids == nil {
-			return answer{obstacle: errNoTicket}, err
-		}
+	defer func() { d.ticket.drawing = nil }()
+	ids, hides, obstacle, err := d.readyIDs(r, at, in)
+	if obstacle != "" || err != nil {
+		return answer{obstacle: obstacle}, err
 	}
-	q, obstacle, err := d.bindRehearsal(r, &in.Query, in.Timed, func(need shape.Need) []byte {
-		if need.Kind == shape.Draws {
-			return strconv.AppendBool(nil, !d.ordered())
-		} else if ids != nil {
-			return strconv.AppendInt(nil, ids[need.Index], 10)
-		}
-		return nil
-	})
+	q, obstacle, err := d.bindRehearsal(r, &in.Query, in.Timed, func(need shape.Need) []byte { return d.supplyInsert(need, ids) })
 	if obstacle != "" || err != nil {
 		return answer{obstacle: obstacle}, err
 	}
@@ -54,18 +42,25 @@ func (d *Deferral) rehearseInsert(r *state.Request, at *store.Store) (answer, er
 	d.peekAhead(in)
 	d.use.shows = d.shownSequences(in)
 	for claimed := false; ; claimed = true {
-		var rows []shape.Row
-		if hides || ids != nil || len(in.Slots) == 0 {
-			rows = d.echo(at, sc, ids)
+		rows, err := d.echoAndProbe(at, sc, ids, q.ResultFormats)
+		if err != nil {
+			return answer{}, err
 		}
-		if began := time.Now(); rows == nil {
+		if rows == nil {
 			claiming := d.claimMeanwhile(at, sc, ids)
-			p, obstacle, err := d.sendRehearsal(at, sc, q, len(in.Slots) > 0 && !hides)
+			p, obstacle, err := d.sendRehearsal(at, sc, q, len(in.Slots) > 0 && !hides || in.Draws != nil)
 			if err = cmp.Or(claiming(), err); obstacle != "" || err != nil {
 				return answer{obstacle: obstacle}, err
 			}
 			rows = in.Read(p.results[0])
-			d.keepModel(at, sc, rows, p.seen, began)
+			d.keepModel(at, sc, rows, p.seen, p.began)
+		}
+		if len(rows) == 0 { // the store has a later schema
+			return answer{obstacle: errUnrehearsed}, nil
+		}
+		if d.isSkipped(in, rows) {
+			d.describeRehearsed(r, sc)
+			return answer{tag: "INSERT 0 0"}, nil
 		}
 		item := &deferred{at: at, table: in.Table, script: sc}
 		a, again, err := d.judgeRows(item, rows, claimed)
@@ -78,6 +73,34 @@ func (d *Deferral) rehearseInsert(r *state.Request, at *store.Store) (answer, er
 		d.keepInsert(r, item, rows, ids, hides)
 		return answer{tag: "INSERT 0 " + strconv.Itoa(len(rows))}, nil
 	}
+}
+
+func (d *Deferral) supplyInsert(need shape.Need, ids []int64) []byte {
+	if need.Kind == shape.Draws {
+		return strconv.AppendBool(nil, !d.ordered())
+	} else if ids != nil {
+		return strconv.AppendInt(nil, ids[need.Index], 10)
+	}
+	return nil
+}
+
+// readyIDs returns the ids that an insert has from the ticket. Hides says that they are left to the batch instead.
+func (d *Deferral) readyIDs(r *state.Request, at *store.Store, in *shape.Insertion) (ids []int64, hides bool, obstacle shape.Obstacle, err error) {
+	if d.drawsLive(in) {
+		return nil, false, errDrawsLive, nil
+	}
+	if obstacle, err = d.readyCalls(r, at, &in.Calling); obstacle != "" || err != nil || !d.ordered() {
+		return nil, false, obstacle, err
+	}
+	hides = d.ticket.drawing == nil && !d.ticket.drew && !d.sequences.AsksForSequences() && !slices.ContainsFunc(in.Slots, func(slot shape.Slot) bool { return !slot.Hidden })
+	if hides || len(in.Slots) == 0 && d.ticket.drawing == nil && in.LogDraws == nil {
+		return nil, hides, "", nil
+	}
+	d.feed(in.Table.Relation)
+	if ids, err = d.takeIDs(in.Slots); ids == nil {
+		obstacle = errNoTicket
+	}
+	return ids, false, obstacle, err
 }
 
 // shownSequences returns those whose values an insert's rehearsal draws for a client that could store them in another store.
@@ -110,7 +133,7 @@ func (d *Deferral) judgeRows(item *deferred, rows []shape.Row, claimed bool) (a 
 		case row.Duplicate:
 			return answer{obstacle: errTaken}, false, nil
 		}
-		own := &ownRow{values: row.Values}
+		own := &ownRow{values: row.Values, inputs: row.Inputs}
 		item.rows = append(item.rows, own)
 		var children []*catalog.ForeignKey // of parents that nobody else can see
 		for _, parent := range row.Parents {
@@ -178,10 +201,10 @@ func (d *Deferral) findParent(child *store.Store, key *catalog.ForeignKey, paren
 		return false, "", err
 	case parent.Sought != (at == child) || !parent.Sought && !key.StandIn:
 		return false, "a parent has just moved", nil
-	case parent.Sought && !parent.Present:
-		return false, errNoParent, nil
 	case d.updates(at, key, parent.Values):
 		return true, "", nil
+	case parent.Sought && !parent.Present:
+		return false, errNoParent, nil
 	case parent.Sought && !parent.Lockable && !d.Tx.HasWritten(at):
 		return false, errDenied, nil
 	case parent.Sought:
@@ -215,7 +238,7 @@ func (d *Deferral) keepInsert(r *state.Request, item *deferred, rows []shape.Row
 	in := item.script.insertion
 	d.announce(item.table.Table)
 	d.putOff(r, item)
-	r.DrawsKept = d.use.kept
+	r.DrawsKept = d.use.kept || ids != nil && in.Draws == nil && !d.ticket.unkept
 	for i, slot := range in.Slots {
 		value := ""
 		switch {
@@ -228,6 +251,18 @@ func (d *Deferral) keepInsert(r *state.Request, item *deferred, rows []shape.Row
 		}
 		d.sequences.NoteDeferredDraw(slot.Sequence, value)
 	}
+	for _, sequence := range in.Draws {
+		d.sequences.NoteDeferredDraw(sequence, "")
+	}
+	for _, slot := range in.Cached {
+		if slot.Column >= 0 && !in.Calls && in.Slots == nil { // so it is the last
+			value, _ := shape.Text(in.Table.Columns[slot.Column].BaseOID, rows[slot.Row].Values[slot.Column])
+			d.sequences.NoteDeferredDraw(slot.Sequence, value)
+		} else {
+			d.sequences.NoteDeferredDraw(slot.Sequence, "")
+		}
+	}
+	d.expectTriggers(item, r.Plan)
 	for _, row := range rows {
 		if in.Returns > 0 {
 			d.Out.Row(row.Returning)

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"slices"
 
+	"cleave/internal/hot/batch"
 	"cleave/internal/hot/shape"
 	"cleave/internal/pg/wire"
 	"cleave/internal/router/state"
@@ -32,14 +33,25 @@ func (d *Deferral) rehearseAmendment(r *state.Request, at *store.Store, def *sha
 	if d.has(func(item *deferred) bool { return slices.Contains(item.rows, row) && d.burying(item) != nil }) { // no rollback would undo it
 		return answer{obstacle: "it changes a row from before that savepoint"}, nil
 	}
+	if !d.knowsOwnRows(u.Table) {
+		return answer{obstacle: errNotOwn}, nil
+	}
 	sc, obstacle := d.script(u.template, at, "amendment", func(sc *script) (err error) {
-		sc.amendment, err = u.RehearseAmendment(def, sc.paramOIDs)
+		if sc.amendment, err = u.RehearseAmendment(def, sc.paramOIDs, d.sourceFor(u.template, at)); err == nil {
+			sc.insertion, sc.spec = &sc.amendment.Insertion, batch.Intern(sc.amendment.Spec)
+		}
 		return err
 	})
-	if obstacle != "" {
+	if _, obstacle = d.scriptForBatch(r, at, func(*template, *store.Store) (*script, shape.Obstacle) { return sc, obstacle }); obstacle != "" {
 		return answer{obstacle: obstacle}, nil
 	}
-	if len(row.hidden) > 0 {
+	if row.inserted != nil && sc.insertion.Spec.OnInsert == nil { // an earlier one would run after it
+		return answer{obstacle: errTwice}, nil
+	}
+	if obstacle, err := d.readyCalls(r, at, &sc.insertion.Calling); obstacle != "" || err != nil {
+		return answer{obstacle: obstacle}, err
+	}
+	if len(row.hidden) > 0 || d.ticket.drew && sc.insertion.LogDraws != nil {
 		if ok, err := d.revealIDs(); !ok {
 			return answer{obstacle: errNoTicket}, err
 		}
@@ -50,7 +62,7 @@ func (d *Deferral) rehearseAmendment(r *state.Request, at *store.Store, def *sha
 	}
 	d.clock.Fix()
 	width := len(row.values)
-	withResults(&q, r, width+1+sc.amendment.Returns, sc.amendment.Returns)
+	withResults(&q, r, sc.amendment.Width, sc.amendment.Returns)
 	result, obstacle, err := d.rehearseIn(at, sc, q, false)
 	if obstacle != "" || err != nil {
 		return answer{obstacle: obstacle}, err
@@ -58,11 +70,26 @@ func (d *Deferral) rehearseAmendment(r *state.Request, at *store.Store, def *sha
 	if len(result.Rows) == 0 || !shape.IsTrue(result.Rows[0][width]) {
 		return answer{obstacle: "it changes a key of its transaction's own row, misses it, or fails a check"}, nil
 	}
-	d.describeRehearsed(r, sc)
-	if row.values = result.Rows[0][:width:width]; u.Returns {
-		d.Out.Row(result.Rows[0][width+1:])
-	}
+	d.keepAmendment(r, &deferred{at: at, table: def, script: sc, rows: []*ownRow{}}, row, result.Rows[0])
 	return answer{tag: "UPDATE 1"}, nil
+}
+
+// keepAmendment changes a row, and answers. The item is deferred only if the update must really run.
+func (d *Deferral) keepAmendment(r *state.Request, item *deferred, row *ownRow, fields [][]byte) {
+	a, width := item.script.amendment, len(row.values)
+	if a.Spec.OnInsert == nil {
+		d.describeRehearsed(r, item.script)
+	} else {
+		row.inserted, item.amended = row.asInserted(), &ownRow{inputs: fields[width+1 : a.Width-a.Returns]}
+		for _, column := range a.Sent {
+			item.amended.values = append(item.amended.values, fields[column])
+		}
+		d.expectTriggers(item, r.Plan)
+		d.putOff(r, item)
+	}
+	if row.values = fields[:width:width]; a.Returns > 0 {
+		d.Out.Row(fields[a.Width-a.Returns:])
+	}
 }
 
 func (d *Deferral) rehearseRead(r *state.Request) (answer, error) {
@@ -71,7 +98,7 @@ func (d *Deferral) rehearseRead(r *state.Request) (answer, error) {
 		return d.owns(table, []*catalog.Column{column}, []string{value})
 	}
 	// A table that the transaction has written may have stored rows that refer to a pending one.
-	if !d.readsOnly(r) || slices.ContainsFunc(u.reading.Tables, d.hasReallyWritten) {
+	if !d.readsOnly(r) || slices.ContainsFunc(u.reading.Tables, func(table *catalog.Relation) bool { return d.hasReallyWritten(table) || !d.knowsOwnRows(table) }) {
 		return answer{obstacle: errNotOwn}, nil
 	}
 	var rows []*ownRow
@@ -139,6 +166,7 @@ func (d *Deferral) runReading(at *store.Store, stored []*catalog.Relation, q wir
 	}
 	var results []wire.Result
 	if stored != nil {
+		d.announceReads(stored)
 		results = d.readOutside(stored, queries...)
 	} else if p := d.ride(at, queries...); p.err == nil {
 		results = p.results
@@ -147,9 +175,6 @@ func (d *Deferral) runReading(at *store.Store, stored []*catalog.Relation, q wir
 	}
 	if results == nil || len(results) > 1 && string(results[1].Rows[0][0]) != "t" {
 		return wire.Result{}, false
-	}
-	for _, table := range stored {
-		d.announce(reliedOn(table.Qualified))
 	}
 	if stored != nil {
 		d.rely(stored, q, reading.Sorts(), results[0])

@@ -58,6 +58,10 @@ func (d *Deferral) rehearseUpdate(r *state.Request, at *store.Store) (answer, er
 	if obstacle != "" {
 		return answer{obstacle: obstacle}, nil
 	}
+	if obstacle, err := d.readyCalls(r, at, &sc.probe.Calling); obstacle != "" || err != nil {
+		return answer{obstacle: obstacle}, err
+	}
+	d.binding = with(d.binding, sc.probe.Settings...)
 	item := &deferred{at: at, table: sc.probe.Table, script: sc, template: u.template, hole: wait}
 	for waited := false; ; waited = true {
 		if a, err := d.foresee(r, item); a != (answer{}) || err != nil {
@@ -89,8 +93,9 @@ func (d *Deferral) rehearseUpdate(r *state.Request, at *store.Store) (answer, er
 	item.request = state.Request{Statement: r.Statement, Query: r.Query.Clone()}
 	d.announce(item.table.Table)
 	d.announce(batchedIn(item.table.Table))
-	d.expectTriggers(item)
+	d.expectTriggers(item, r.Plan)
 	if d.putOff(r, item); wait {
+		r.ShowsNoDraws = true
 		return answer{tag: HoleTag}, nil
 	}
 	d.Tx.Revealed(nil)

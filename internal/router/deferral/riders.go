@@ -80,7 +80,7 @@ func (d *Deferral) startFooting() {
 // tryRiding answers a holder's insert, if it can be a rider. That never takes more round trips than running it.
 func (d *Deferral) tryRiding(r *state.Request) (answer, error) {
 	f := &d.footing
-	if f.lost || f.locked == nil || slices.Contains(f.written, d.use.Table.Qualified) || slices.Contains(f.written, store.AllTables) ||
+	if d.use.Returns || f.lost || f.locked == nil || slices.Contains(f.written, d.use.Table.Qualified) || slices.Contains(f.written, store.AllTables) ||
 		!r.EndsPipeline() || len(r.Sequences) > 0 && d.sequences.AsksForSequences() {
 		return answer{obstacle: errHolds}, nil
 	}
@@ -195,14 +195,22 @@ func (d *Deferral) overtakesRiders(r *state.Request) bool {
 		!slices.ContainsFunc(slices.Concat(r.Reads, r.Locks), func(rel *catalog.Relation) bool { return rel != u.Table })
 }
 
-// followDraws lets currval find the ids of riders that are about to run after all.
+// followDraws lets currval find the hidden ids of inserts that are about to run after all.
 func (d *Deferral) followDraws(p *txn.Participant, items []*deferred) error {
+	if d.waiting != nil && d.waiting.LastValue {
+		if err := d.sequences.ReadBackDraws(); err != nil {
+			return err
+		}
+	}
 	for _, item := range items {
-		if item.rides && hidesIDs(item) {
-			if err := d.Tx.Open(p); err != nil {
-				return err
-			}
-			d.sequences.QueueSequenceReset(p, &item.request)
+		if !hidesIDs(item) || item.outdrawn {
+			continue
+		}
+		overtaken := slices.ContainsFunc(d.items[slices.Index(d.items, item):], func(later *deferred) bool {
+			return later != item && later.drawsInBatch() || !later.isUpdate() && later.script.insertion.Draws != nil
+		})
+		if err := d.sequences.FollowLateDraw(p, &item.request, item.rides, overtaken); err != nil {
+			return err
 		}
 	}
 	return nil

@@ -98,9 +98,32 @@ func (d *Deferral) relyOnAnswer(item *deferred, row *ownRow) bool {
 	})
 }
 
+// isSkipped says whether ON CONFLICT DO NOTHING leaves out an insert's one row, and has that confirmed.
+func (d *Deferral) isSkipped(in *shape.Insertion, rows []shape.Row) bool {
+	row, table := rows[0], in.Table.Relation
+	if !in.Skips || len(rows) > 1 || !row.Duplicate || !row.Allowed || !row.Passes || !d.ordered() || d.HasHoles() || in.Spec.OnInsert != nil || d.hasReallyWritten(table) ||
+		in.Spec.Sequences != nil && d.sequences.AsksForSequences() || !slices.ContainsFunc(table.UniqueKeys, func(key *catalog.UniqueKey) bool {
+		return key.Plain && d.use.Arbitrates(key) && d.relyOnRow(table, key.Columns, in.Table.Texts(row.Values, key.Columns), true)
+	}) {
+		return false
+	}
+	for _, sequence := range d.running.Sequences {
+		d.sequences.NoteDeferredDraw(sequence, "")
+		d.outdraw()
+	}
+	return true
+}
+
+// outdraw keeps currval from finding the pending inserts' hidden ids.
+func (d *Deferral) outdraw() {
+	for item := range d.pending {
+		item.outdrawn = true
+	}
+}
+
 // relyOnRow says whether a stored row is present or absent as expected, and has that confirmed under the hot rows' locks.
 func (d *Deferral) relyOnRow(table *catalog.Relation, columns []*catalog.Column, values []string, present bool) bool {
-	if values == nil || len(d.reads) >= maxDeferred {
+	if values == nil || table.RowSecurity || len(d.reads) >= maxDeferred {
 		return false
 	}
 	terms := make([]string, len(columns))
@@ -118,6 +141,9 @@ func (d *Deferral) relyOnRow(table *catalog.Relation, columns []*catalog.Column,
 
 // RollBackDeferred follows a rollback to a savepoint.
 func (d *Deferral) RollBackDeferred(savepoint int) {
+	if d.has(func(item *deferred) bool { return item.level >= savepoint && drawsUnseen(item) }) {
+		d.outdraw()
+	}
 	var claims []string
 	var stores []*store.Store
 	d.items = slices.DeleteFunc(d.items, func(item *deferred) bool {
@@ -138,4 +164,5 @@ func (d *Deferral) RollBackDeferred(savepoint int) {
 	} else if claims != nil { // a queue that does not answer has lost them too
 		_, _ = d.askQueue(stores, &batch.Request{Request: queue.Request{Want: queue.Claim, Rows: claims, Drops: true}})
 	}
+	d.undoClaims(savepoint)
 }

@@ -1,12 +1,14 @@
 package deferral
 
 import (
+	"cmp"
 	"slices"
 	"strconv"
 	"time"
 
 	"cleave/internal/base/combine"
 	"cleave/internal/hot/batch"
+	"cleave/internal/hot/shape"
 	"cleave/internal/pg/sqlstate"
 	"cleave/internal/pg/wire"
 	"cleave/internal/store"
@@ -19,17 +21,26 @@ type shuttle = combine.Queue[*passenger]
 
 const beginRehearsals = `SELECT cleave.begin_rehearsals($1)`
 
+// beginKeyed is for rehearsals that find all their rows by unique keys. PostgreSQL would plan each six times on every connection,
+// and might keep a plan that scans a table which was small then.
+const beginKeyed = beginRehearsals + `, pg_catalog.set_config('plan_cache_mode', 'force_generic_plan', true),
+	pg_catalog.set_config('enable_seqscan', 'off', true), pg_catalog.set_config('jit', 'off', true)`
+
 type shuttleKey struct {
 	store          *store.Store
 	user, settings string
 }
 
 type passenger struct {
+	calling
 	queries  []wire.Query
-	shows    []string // as in hotUse
+	joint    *shape.Joint // of its one query, or nil
+	shows    []string     // as in hotUse
+	byKey    bool         // its queries find all their rows so
 	kept     bool
 	results  []wire.Result
 	seen     batch.Seen
+	began    time.Time
 	defaults *pool.Defaults // of the connection
 	err      error
 }
@@ -39,22 +50,23 @@ type passenger struct {
 // Pipelines do not wait for a schema change. A session sends again, because all who gave up would then queue for the hot
 // rows themselves.
 func (d *Deferral) ride(at *store.Store, queries ...wire.Query) *passenger {
+	return d.rideJointly(at, nil, queries...)
+}
+
+func (d *Deferral) rideJointly(at *store.Store, joint *shape.Joint, queries ...wire.Query) *passenger {
 	for start := time.Now(); ; {
 		settings, err := d.keeper.RehearsalSettings()
 		if err != nil {
 			return &passenger{err: err}
 		}
+		settings = cmp.Or(d.use.settings, settings)
 		key := shuttleKey{at, d.Login.User, settings.Key()}
 		found, ok := d.hot.shuttles.Load(key)
 		if !ok {
 			found, _ = d.hot.shuttles.LoadOrStore(key, &shuttle{Width: d.hot.pipelines})
 		}
-		sh, me := found.(*shuttle), &passenger{queries: queries, shows: d.use.shows} //nolint:forcetypeassert // the map holds nothing else
-		var gap time.Duration
-		if d.canShareTrips() {
-			gap = shuttleGap
-		}
-		if sh.DoPaced(me, gap, func(aboard []*passenger) { d.sendShuttle(at, settings, aboard) }); sh.Idle() {
+		sh, me := found.(*shuttle), &passenger{calling: d.use.calling, queries: queries, joint: joint, shows: d.use.shows, byKey: d.use.byKey || d.use.guessed} //nolint:forcetypeassert // the map holds nothing else
+		if sh.DoPaced(me, combine.GapIf(d.canShareTrips()), func(aboard []*passenger) { d.sendShuttle(at, settings, parties(aboard)) }); sh.Idle() {
 			d.hot.shuttles.CompareAndDelete(key, sh)
 		}
 		if d.use.kept = me.kept; me.err == nil && d.keeper.NoteDefaults(me.defaults) {
@@ -66,12 +78,14 @@ func (d *Deferral) ride(at *store.Store, queries ...wire.Query) *passenger {
 	}
 }
 
-// shuttleGap is the least time between a crowd's pipelines. Where a round trip is shorter, most would leave with one passenger.
-const shuttleGap = time.Millisecond
-
 // canShareTrips says whether the transaction is in a crowd, and none of that waits for it.
 func (d *Deferral) canShareTrips() bool {
-	return d.held == nil && !d.ticket.taken && !d.holdsLocks() && d.Crowded()
+	return !d.ticket.taken && !d.use.borrows && d.isPatient()
+}
+
+// isPatient says whether it is in a crowd, has no row to itself, and keeps no flip waiting.
+func (d *Deferral) isPatient() bool {
+	return d.held == nil && d.lent == nil && !d.holdsLocks() && d.Crowded() && !d.Tracker.Latest().AnyHeld()
 }
 
 // outwaitLimit is how long a transaction that a schema change may be waiting for waits for that change, unseen by any store.
@@ -79,7 +93,7 @@ const outwaitLimit = 200 * time.Millisecond
 
 func (d *Deferral) mayOutwait(start time.Time) bool {
 	waited, limit := time.Since(start), d.Env.Timeouts.Lock
-	return (limit == 0 || waited < limit) && (waited < outwaitLimit || !d.holdsLocks()) && d.Tx.PauseSince(start)
+	return !d.use.guessed && (limit == 0 || waited < limit) && (waited < outwaitLimit || !d.holdsLocks()) && d.Tx.PauseSince(start)
 }
 
 // holdsLocks says whether the transaction may hold any in a store.
@@ -87,20 +101,78 @@ func (d *Deferral) holdsLocks() bool {
 	return len(d.Pinned) > 0 || d.Tx.Last != nil || d.Tx.IsLate()
 }
 
+// A party is the passengers that share one execution, or one alone.
+type party []*passenger
+
+func parties(aboard []*passenger) (all []party) {
+	for _, p := range aboard {
+		i := slices.IndexFunc(all, func(others party) bool {
+			return p.joint != nil && others[0].joint == p.joint && len(others) < shape.Seats &&
+				slices.Equal(others[0].queries[0].ResultFormats, p.queries[0].ResultFormats)
+		})
+		if i < 0 {
+			all = append(all, party{p})
+		} else {
+			all[i] = append(all[i], p)
+		}
+	}
+	return all
+}
+
+func (all party) mayScan() bool {
+	return !all[0].byKey && (all[0].joint == nil || all[0].joint.Calls)
+}
+
+func (all party) queue(conn *pool.Conn) {
+	for _, p := range all {
+		p.queueDiscard(conn)
+	}
+	if len(all) == 1 {
+		for i := range all[0].queries {
+			conn.Queue(&all[0].queries[i])
+		}
+		return
+	}
+	each := make([]*wire.Query, len(all))
+	for i, p := range all {
+		each[i] = &p.queries[0]
+	}
+	conn.Queue(new(all[0].joint.Bind(each)))
+}
+
+func (all party) take(results []wire.Result) {
+	if len(all) == 1 {
+		all[0].results = results
+		return
+	}
+	jointTotal.Add(float64(len(all)))
+	each := make([]wire.Result, len(all))
+	for _, row := range results[0].Rows {
+		seat, row := shape.SeatOf(row)
+		each[seat].Rows = append(each[seat].Rows, row)
+	}
+	for i, p := range all {
+		p.results = each[i : i+1]
+	}
+}
+
 // sendShuttle gives each passenger its results or an error. One that fails is left behind, and those after it are sent again.
-func (d *Deferral) sendShuttle(at *store.Store, settings *pool.Settings, aboard []*passenger) {
+func (d *Deferral) sendShuttle(at *store.Store, settings *pool.Settings, aboard []party) {
 	setUp := wire.Text(beginRehearsals, d.Tx.View.Epochs)
+	if !slices.ContainsFunc(aboard, party.mayScan) {
+		setUp.SQL = beginKeyed
+	}
 	for len(aboard) > 0 {
 		var results []wire.Result
 		var seen batch.Seen
-		var kept bool
+		kept, began := false, time.Now()
 		err := d.Tx.Outside(at, d.Login, settings, func(conn *pool.Conn) (err error) {
 			conn.Queue(&setUp)
 			var shown []string
-			for _, p := range aboard {
-				p.defaults, shown = conn.Defaults, append(shown, p.shows...)
-				for i := range p.queries {
-					conn.Queue(&p.queries[i])
+			for _, all := range aboard {
+				all.queue(conn)
+				for _, p := range all {
+					p.defaults, shown = conn.Defaults, with(shown, p.shows...)
 				}
 			}
 			areKept := d.Tx.QueueKeeping(at, conn, shown)
@@ -113,27 +185,41 @@ func (d *Deferral) sendShuttle(at *store.Store, settings *pool.Settings, aboard 
 		})
 		code := sqlstate.Of(err)
 		if err != nil && (seen.Store == "" || code == "") {
-			for _, p := range aboard {
+			for _, p := range slices.Concat(aboard...) {
 				p.err = err
 			}
 			return
 		}
-		for ; len(aboard) > 0 && len(results) >= len(aboard[0].queries); aboard = aboard[1:] { // a rollback takes no draw back
-			p := aboard[0]
-			p.kept = kept && p.shows != nil
-			p.seen, p.results, results = seen, results[:len(p.queries)], results[len(p.queries):]
-		}
-		if len(aboard) == 0 {
-			return
-		}
-		failed := aboard[0]
-		aboard = slices.DeleteFunc(slices.Clone(aboard), func(p *passenger) bool {
-			if p == failed || code == sqlstate.LockNotAvailable && p.queries[0].SQL == failed.queries[0].SQL {
-				p.err = err
+		for ; len(aboard) > 0 && len(results) >= len(aboard[0][0].queries); aboard = aboard[1:] { // a rollback takes no draw back
+			n := len(aboard[0][0].queries)
+			aboard[0].take(results[:n])
+			for _, p := range aboard[0] {
+				p.kept, p.seen, p.began = kept && p.shows != nil, seen, began
 			}
-			return p.err != nil
-		})
+			results = results[n:]
+		}
+		if len(aboard) > 0 {
+			aboard = leaveBehind(aboard, err)
+		}
 	}
+}
+
+// leaveBehind takes the first party's error. If that may be any of several passengers', they each go again alone.
+func leaveBehind(aboard []party, err error) (rest []party) {
+	locked, failed := sqlstate.Of(err) == sqlstate.LockNotAvailable, aboard[0][0].queries[0].SQL
+	for i, all := range aboard {
+		switch {
+		case i == 0 && len(all) == 1 || locked && all[0].queries[0].SQL == failed:
+			for _, p := range all {
+				p.err = err
+			}
+		case i == 0:
+			rest = slices.Collect(slices.Chunk(all, 1))
+		default:
+			rest = append(rest, all)
+		}
+	}
+	return rest
 }
 
 // seenBy takes the number of a store's last disturbance.

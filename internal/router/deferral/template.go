@@ -18,6 +18,7 @@ import (
 	"cleave/internal/pg/wire"
 	"cleave/internal/router/lazy"
 	"cleave/internal/router/state"
+	"cleave/internal/router/view"
 	"cleave/internal/sql/catalog"
 	"cleave/internal/store"
 	"cleave/internal/store/pool"
@@ -51,12 +52,13 @@ type script struct {
 	spec              *batch.Interned
 	insertion         *shape.Insertion
 	echoes            echoes
+	joint             *shape.Joint // of its insertion or its probe
 	probe             *shape.Probe
 	loan              *shape.Loan
 	sight, firedSight *script // of a loan
 	amendment         *shape.Amendment
 	reading           *shape.Query
-	warmed            atomic.Int64 // when a follower last was, in Unix seconds
+	foreseen          atomic.Value // the placement for which its successor was last written
 	denied            sync.Map     // its keys are the roles that may not read what the rehearsal does
 }
 
@@ -75,11 +77,19 @@ func (sc *script) written() *shape.Table {
 
 // outdate has the definitions read again, since one of its tables has other files.
 func (sc *script) outdate() {
-	if sc.written().Stale.Store(true); sc.probe != nil {
-		for _, log := range sc.probe.Logs {
-			log.Stale.Store(true)
-		}
+	sc.written().Stale.Store(true)
+	for _, log := range sc.triggered().Logs {
+		log.Stale.Store(true)
 	}
+}
+
+func (sc *script) triggered() (t shape.Triggered) {
+	if sc.insertion != nil {
+		return sc.insertion.Triggered
+	} else if sc.probe != nil {
+		return sc.probe.Triggered
+	}
+	return t
 }
 
 func isStale(l *lazy.Value[*script]) bool {
@@ -89,8 +99,8 @@ func isStale(l *lazy.Value[*script]) bool {
 
 // scriptKey has what a script depends on, besides the catalog.
 type scriptKey struct {
-	epochs string
-	own    string // if it works on the transaction's own rows: how many each table has
+	placement string
+	own       string // if it works on the transaction's own rows: how many each table has
 }
 
 // variants are the templates of one plan. Each new one makes a new list.
@@ -139,7 +149,7 @@ func (d *Deferral) recognize(r *state.Request) (*template, wire.Query) {
 
 // script returns a template's script for the present owners. It outwaits a schema change that cannot be waiting for this session.
 func (d *Deferral) script(t *template, at *store.Store, own string, write func(*script) error) (sc *script, obstacle shape.Obstacle) {
-	key := scriptKey{d.Tx.View.Epochs, own}
+	key := scriptKey{d.Tx.View.Placement, own}
 	found, ok := t.scripts.Load(key)
 	if ok && isStale(found.(*lazy.Value[*script])) { //nolint:forcetypeassert // the map holds nothing else
 		t.scripts.CompareAndDelete(key, found)
@@ -169,7 +179,7 @@ const (
 )
 
 func (d *Deferral) writeScript(t *template, at *store.Store, write func(*script) error) (sc *script, err error) {
-	if t.Table != nil {
+	if t.Table != nil && t.Kind != shape.Draw {
 		d.hot.foreseeDefinition(t.Table, at)
 	}
 	sc = &script{}
@@ -198,48 +208,62 @@ func (d *Deferral) describeFor(t *template, at *store.Store, sql string, oids []
 }
 
 // describeElsewhere describes a statement on a connection like those of rehearsals.
-func (d *Deferral) describeElsewhere(at *store.Store, sql string, oids []uint32) (*described, error) {
-	told := &state.Description{Params: []byte{0, 0}}
+func (d *Deferral) describeElsewhere(at *store.Store, sql string, oids []uint32) (told *described, _ error) {
 	settings, err := d.keeper.RehearsalSettings()
 	if err != nil {
 		return nil, err
 	}
-	err = d.Tx.Outside(at, d.Login, settings, func(conn *pool.Conn) error {
-		conn.QueueSilent(new(wire.Text(beginRehearsals, d.Tx.View.Epochs)))
-		conn.QueueDescribe(&wire.Query{SQL: sql, ParamOIDs: oids, Once: true})
-		conn.QueueSync()
-		_, err := conn.Receive(told, nil)
+	err = d.Tx.Outside(at, d.Login, settings, func(conn *pool.Conn) (err error) {
+		told, err = describeOn(conn, d.Tx.View, sql, oids)
 		return err
 	})
+	return told, err
+}
+
+func describeOn(conn *pool.Conn, v *view.View, sql string, oids []uint32) (*described, error) {
+	told := &state.Description{Params: []byte{0, 0}}
+	conn.QueueSilent(new(wire.Text(beginRehearsals, v.Epochs)))
+	conn.QueueDescribe(&wire.Query{SQL: sql, ParamOIDs: oids, Once: true})
+	conn.QueueSync()
+	_, err := conn.Receive(told, nil)
 	return &described{told, (&wire.Fields{Rest: told.Params}).OIDs()}, err
 }
 
 // scriptOfWrite returns the script of an insert or an update.
 func (d *Deferral) scriptOfWrite(t *template, at *store.Store) (*script, shape.Obstacle) {
-	return d.script(t, at, "", func(sc *script) error {
-		table, err := d.hot.definition(t.Table, at)
-		if err != nil {
-			return err
-		}
-		if t.Kind == shape.Insert {
-			together := func(rel *catalog.Relation) bool { return d.Tx.View.Place(rel.Group).Store == at }
-			if sc.insertion, err = t.RehearseInsert(table, sc.paramOIDs, together); err == nil {
-				sc.spec, sc.echoes.Echo = batch.Intern(sc.insertion.Spec), t.Echo(sc.insertion, sc.paramOIDs)
+	return d.script(t, at, "", func(sc *script) error { return d.hot.scriptWrite(sc, t, at, d.sourceFor(t, at)) })
+}
+
+func (h *HotRows) scriptWrite(sc *script, t *template, at *store.Store, source shape.Source) error {
+	table, err := h.definition(t.Table, at)
+	if err != nil {
+		return err
+	}
+	if t.Kind == shape.Insert {
+		if sc.insertion, err = t.RehearseInsert(table, sc.paramOIDs, source); err == nil {
+			sc.spec, sc.echoes.Echo = batch.Intern(sc.insertion.Spec), t.Echo(sc.insertion, sc.paramOIDs)
+			if !sc.insertion.Told { // each execution must be told its own time first
+				sc.joint = sc.insertion.Joint(t.Table, sc.insertion.Calls)
 			}
-			return err
 		}
-		if sc.probe, err = t.RehearseUpdate(table, sc.paramOIDs, d.sourceFor(t, at)); err != nil {
-			return err
-		}
-		sc.spec = batch.Intern(sc.probe.Spec)
-		return d.checkFold(t, at, sc.probe.Spec)
-	})
+		return err
+	}
+	if sc.probe, err = t.RehearseUpdate(table, sc.paramOIDs, source); err != nil {
+		return err
+	}
+	sc.spec, sc.joint = batch.Intern(sc.probe.Spec), sc.probe.Joint(t.Table, false)
+	return h.checkFold(t, at, sc.probe.Spec)
 }
 
 func (d *Deferral) sourceFor(t *template, at *store.Store) shape.Source {
-	source := shape.Source{First: at.Index == 0, Define: func(rel *catalog.Relation) (*shape.Table, error) { return d.hot.definition(rel, at) }}
+	return d.hot.source(d.Tx.View, t, at, func(sql string, oids []uint32) (*described, error) { return d.describeElsewhere(at, sql, oids) })
+}
+
+func (h *HotRows) source(v *view.View, t *template, at *store.Store, describe func(string, []uint32) (*described, error)) shape.Source {
+	source := shape.Source{First: at.Index == 0, Define: func(rel *catalog.Relation) (*shape.Table, error) { return h.definition(rel, at) }}
+	source.Has = func(rel *catalog.Relation) bool { return v.Place(rel.Group).Store == at }
 	source.Describe = func(sql string, oids []uint32) (types []uint32, err error) {
-		told, err := d.describeFor(t, at, sql, oids)
+		told, err := t.ask(sql, func() (*described, error) { return describe(sql, oids) })
 		if err != nil {
 			return nil, err
 		}
@@ -252,13 +276,13 @@ func (d *Deferral) sourceFor(t *template, at *store.Store) shape.Source {
 }
 
 // checkFold has a store parse what a batch would run, with nothing but PostgreSQL's own operators in sight.
-func (d *Deferral) checkFold(t *template, at *store.Store, spec *shape.Spec) error {
+func (h *HotRows) checkFold(t *template, at *store.Store, spec *shape.Spec) error {
 	sql := batch.FoldSQL(spec)
 	if spec.Firing() != nil {
-		sql = batch.StepSQL(spec, batch.Matched)
+		sql = batch.StrideSQL(false, spec)
 	}
 	_, err := t.ask(sql, func() (*described, error) {
-		return nil, d.hot.library.Consult(at, func(ctx context.Context, conn *pgxpool.Conn) error {
+		return nil, h.library.Consult(at, func(ctx context.Context, conn *pgxpool.Conn) error {
 			_, err := conn.Conn().PgConn().Prepare(ctx, "", sql, nil)
 			return err
 		})

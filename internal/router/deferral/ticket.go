@@ -23,6 +23,7 @@ import (
 type ticket struct {
 	taken   bool
 	drew    bool
+	unkept  bool // some of its ids may not survive a failover
 	denied  bool // to be extended, for no fault of the transaction's
 	pioneer bool // as in queue.Request
 	rows    []string
@@ -73,6 +74,7 @@ func (d *Deferral) extendTicket(draws map[string]int, more bool) (bool, error) {
 		d.feed(d.relationNamed(sequence))
 	}
 	r.Into, r.Sequences, r.Later = k.into, sequences, k.live
+	r.Shown = d.use.template != nil && d.use.Returns && len(d.Tx.View.Seeded) > 1
 	reply, err := d.askQueue(stores, r, specs...)
 	if k.denied = reply.Verdict == queue.Denied; err != nil || k.denied {
 		return false, err
@@ -88,6 +90,7 @@ func (d *Deferral) extendTicket(draws map[string]int, more bool) (bool, error) {
 			k.ids = map[string][]int64{}
 		}
 		k.ids[sequences[i]] = append(k.ids[sequences[i]], drawn.Values...)
+		k.unkept = k.unkept || !drawn.Kept
 		k.runs = append(k.runs, batch.Seen{Store: r.Draws[i].Store, Run: drawn.Run})
 	}
 	return true, nil

@@ -20,7 +20,7 @@ const errClock shape.Obstacle = "it or a later statement reads the clock, whose 
 
 // MakeWay comes before a statement that runs, and runs the deferred ones unless it can tell nothing of them.
 func (d *Deferral) MakeWay(r *state.Request) error {
-	if !d.Any() || r.Kind == analyze.Commit {
+	if d.studyErrand(r); !d.Any() || r.Kind == analyze.Commit {
 		return nil
 	}
 	reason, err := d.needsTheRows(r), error(nil)
@@ -47,6 +47,8 @@ func (d *Deferral) MakeWay(r *state.Request) error {
 	if err := d.approachTurn(); err != nil {
 		return err
 	}
+	d.waiting = r
+	defer func() { d.waiting = nil }()
 	return d.TurnHolder(reason)
 }
 
@@ -68,6 +70,7 @@ func (d *Deferral) needsTheRows(r *state.Request) shape.Obstacle {
 		return "it is followed by a statement that the router cannot see through"
 	case (r.Time.Clock || r.State.Sorted) && d.ordered():
 		return errClock
+	case d.use.recalls && !d.isRiding() && !d.has(drawsUnseen): // the router answers it
 	case draws && (d.ordered() || d.isRiding()), len(r.Reads)+len(r.Locks)+len(r.Writes) > 0 && !d.overtakesRiders(r):
 		return errReadsOn
 	}
@@ -101,6 +104,10 @@ func hidesIDs(item *deferred) bool {
 	return slices.ContainsFunc(item.rows, func(row *ownRow) bool { return len(row.hidden) > 0 })
 }
 
+func drawsUnseen(item *deferred) bool {
+	return hidesIDs(item) || item.drawsInBatch() || !item.isUpdate() && item.script.insertion.Draws != nil
+}
+
 // runDeferredInserts runs the inserts that pick chooses, and those of their parents. The updates stay deferred, if they can.
 func (d *Deferral) runDeferredInserts(pick func(*deferred) bool) error {
 	var chosen []*deferred
@@ -118,7 +125,10 @@ func (d *Deferral) runDeferredInserts(pick func(*deferred) bool) error {
 	}
 	if first := slices.IndexFunc(d.items, func(item *deferred) bool { return !item.ran && item.isUpdate() }); first >= 0 {
 		for _, item := range chosen {
-			if len(item.script.insertion.Slots) > 0 && slices.Index(d.items, item) > first {
+			if item.drawsInBatch() && slices.Index(d.items, item) > first {
+				return d.TurnHolder(errLogged)
+			}
+			if len(item.script.insertion.Spec.Sequences) > 0 && slices.Index(d.items, item) > first {
 				d.ticket.branchIn(item.at)
 			}
 		}
@@ -153,7 +163,7 @@ func (d *Deferral) lockAndRun() error {
 	}
 	var ahead, locked []*deferred
 	for item := range d.pending {
-		if d.HasHoles() || locked != nil && (d.hasBuried() || hidesIDs(item)) || item.isUpdate() || slices.ContainsFunc(locked, item.follows) {
+		if d.HasHoles() || locked != nil && (d.hasBuried() || hidesIDs(item) || item.drawsInBatch()) || item.isUpdate() || slices.ContainsFunc(locked, item.follows) {
 			locked = append(locked, item)
 		} else {
 			ahead = append(ahead, item)
@@ -181,6 +191,12 @@ func (d *Deferral) lockAndRun() error {
 func (item *deferred) follows(earlier *deferred) bool {
 	return item.table.Table == earlier.table.Table ||
 		slices.ContainsFunc(item.script.insertion.Spec.References, func(ref shape.Reference) bool { return ref.Parent == earlier.table.Table })
+}
+
+// falters says whether a transaction takes its ticket's rows for a statement that is likely to fail, and is sure to change them.
+func (d *Deferral) falters() bool {
+	return d.ticket.taken && d.ordered() && len(d.Tx.Savepoints()) == 0 && slices.Contains([]shape.Obstacle{errNoParent, errDenied, errUnrehearsed}, d.use.obstacle) &&
+		!d.has(func(item *deferred) bool { return item.hole || item.sightOf != nil || item.matched() < len(item.steps) })
 }
 
 // holdDeferred gets the pending updates' rows from the queue. Under their locks they must be as a ticket has vouched for.
@@ -233,7 +249,7 @@ func (d *Deferral) lockRows(item *deferred) (versions []uint32, own uint32, err 
 	p := d.Tx.Participant(item.at)
 	p.Locker = true
 	spec, rows := item.script.probe.Spec, rowsOf(item)
-	results, err := d.Tx.Exec(p, append([]wire.Query{txn.EnterQuery(item.table.Group)}, d.queue.LockQueries(d.Token, spec, rows)...)...)
+	results, err := d.Tx.Exec(p, append([]wire.Query{txn.EnterQuery(item.table.Group)}, d.queue.LockQueries(d.Token(), spec, rows)...)...)
 	if err != nil {
 		return nil, 0, answeredEarly(err)
 	}

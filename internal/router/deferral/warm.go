@@ -41,7 +41,7 @@ func (d *Deferral) Seated(sessions int) {
 			go h.Pools.Warm(h.Life, at, login, settings, h.pipelines+h.crowd, func(conn *pool.Conn) {
 				_, _ = conn.Exec(h.Life, wire.Text(beginRehearsals, v.Epochs), batch.OpenTables(names))
 			})
-			batch.WarmOwn(at, 2)
+			batch.WarmOwn(at, 2, 0)
 			for _, rel := range tables {
 				_, _ = h.definition(rel, at) // its use would try again
 			}

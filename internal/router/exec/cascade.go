@@ -52,7 +52,7 @@ func (x *Executor) Cascade(p *txn.Participant, table *catalog.Relation, access f
 	defer func(ofStatement bool) { x.Attempt.Outplanned = ofStatement }(x.Attempt.Outplanned)
 	x.Attempt.Outplanned = false
 	_, err = x.Tx.Send(p, &x.relay)
-	if err = x.Tx.Confirm(txn.Run{At: p.Store, Routed: x.Tx.View, Plan: r.Plan}, err); err != nil {
+	if err = x.Tx.Confirm(txn.Run{At: p.Store, Routed: x.Tx.View, Plan: r.Plan}, x.confirmScans(err)); err != nil {
 		x.NoteFailed(p, r)
 		return err
 	}
@@ -71,7 +71,7 @@ func (x *Executor) requireActorUnseen(table *catalog.Relation, plan *analyze.Pla
 	for _, rel := range slices.Concat(plan.Reads, plan.Writes) {
 		reached = append(reached, rel.Qualified)
 	}
-	return wire.Text(`SELECT cleave.require_actor_unseen($1, $2, $3, $4)`, x.Token, table.Qualified, literal.Array(reached), strconv.FormatBool(plan.Opaque))
+	return wire.Text(`SELECT cleave.require_actor_unseen($1, $2, $3, $4)`, x.Token(), table.Qualified, literal.Array(reached), strconv.FormatBool(plan.Opaque))
 }
 
 // cascadeLike returns a statement that can do all that an action on the table can.

@@ -30,7 +30,9 @@ func (x *Executor) runConditionally(p *txn.Participant, r *state.Request) (tag s
 		x.Tx.StartBarrier(p) // for its commit
 	}
 	own, start := r.Query, x.Out.Mark()
-	r.Query.SQL = narrowed
+	if r.Query.SQL = narrowed; own.Reusable == own.SQL {
+		r.Query.Reusable = narrowed
+	}
 	if own.Promise != nil && own.Promise.SQL == own.SQL {
 		r.Query.Promise = &wire.Promise{SQL: r.Query.SQL, Fields: own.Promise.Fields}
 	}

@@ -39,6 +39,7 @@ func (x *Executor) queueAfterDecoys(p *txn.Participant, r *state.Request) {
 	if count == 0 {
 		return
 	}
+	x.withhold(r)
 	p.Conn().QueueSilent(&wire.Query{Once: true, Params: [][]byte{[]byte(refuseDecoy), []byte(strconv.Itoa(count))}, SQL: refuseDecoy + `
 		FROM (SELECT statement FROM pg_catalog.pg_prepared_statements WHERE from_sql UNION ALL SELECT statement FROM pg_catalog.pg_cursors) kept
 		WHERE pg_catalog.strpos(statement, $1) OPERATOR(pg_catalog.>) 0 AND statement OPERATOR(pg_catalog.~) '^(PREPARE|DECLARE)'

@@ -7,6 +7,7 @@ import (
 	"cleave/internal/pg/sqlstate"
 	"cleave/internal/pg/wire"
 	"cleave/internal/router/state"
+	"cleave/internal/sql/analyze"
 	"cleave/internal/store"
 )
 
@@ -69,6 +70,13 @@ func (x *Executor) takeLeftovers(r *state.Request, row [][]byte) error {
 	}
 	x.PinLeftovers(p, temporary || cursor, locks)
 	return x.DDL.FollowHidden(r, string(row[4]), string(row[1]) == "on", row[5])
+}
+
+// foreseeSessionState ends a statement's pipeline with the queries of FollowSessionState. A decoy would be taken for its own.
+func (x *Executor) foreseeSessionState(r *state.Request) {
+	if r.SessionState && !r.State.SetsLocally && r.Kind != analyze.DDL && len(r.Decoys.Statements) == 0 {
+		x.Keeper.ForeseeSettings(r, x.leftoversQuery(r))
+	}
 }
 
 // FollowSessionState follows a statement that may have changed its session.

@@ -17,6 +17,7 @@ import (
 	"cleave/internal/router/settings"
 	"cleave/internal/router/state"
 	"cleave/internal/router/txn"
+	"cleave/internal/store"
 )
 
 // Executor runs statements in the stores, and commits their writes.
@@ -26,15 +27,20 @@ type Executor struct {
 
 	client     Client
 	relay      relay
+	answer     answer
+	vouch      func() (bool, error) // vouchSoFar
 	joinMemory *join.Memory
-	lanes      []carpool.Lane // by store
+	lanes      *store.ByStore[carpool.Lane]
 
 	// These last as long as a transaction.
 	conns     state.ByStore[connNotes]
 	unchecked []unchecked
 	portals   map[string]*lockingPortal
 	shown     shown
+	scans     *scans   // of the statement that is on its way
 	signals   []string // that a statement has left to the router
+
+	lastPoint time.Time // when its last read by key beside a sale ended
 }
 
 // Parts are a session's mechanisms. Each may use those above it.
@@ -61,28 +67,35 @@ type Client interface {
 
 // connNotes last only as long as a participant's present connection.
 type connNotes struct {
-	ranAhead  int  // savepoints that the router has made there for itself
-	ranOpaque bool // it has run a statement whose tables are not all known
-	hidReads  bool // or one that may have opened a cursor on temporary relations
-	firesLate bool // it may have a deferred trigger that must not wait for the commit
+	ranAhead    int  // savepoints that the router has made there for itself
+	ranOpaque   bool // it has run a statement whose tables are not all known
+	ranComputed bool // or one whose dynamic SQL is computed
+	hidReads    bool // or one that may have opened a cursor on temporary relations
+	bookmarked  bool // it has had a savepoint ahead of a read
+	firesLate   bool // it may have a deferred trigger that must not wait for the commit
 }
 
 // Init readies a session's.
-func (x *Executor) Init(s *state.Session, all Parts, client Client, memory *join.Memory, lanes []carpool.Lane) {
+func (x *Executor) Init(s *state.Session, all Parts, client Client, memory *join.Memory, lanes *store.ByStore[carpool.Lane]) {
 	*x = Executor{Session: s, Parts: all, client: client, relay: relay{x: x}, joinMemory: memory, lanes: lanes, conns: state.NewByStore[connNotes](s)}
+	x.vouch = x.vouchSoFar
 }
 
 // Sink passes a store's replies on to the client.
 func (x *Executor) Sink() wire.Sink { return &x.relay }
 
 // Dropped implements state.Part.
-func (x *Executor) Dropped(p *txn.Participant) { x.conns.Forget(p) }
+func (x *Executor) Dropped(p *txn.Participant) {
+	if x.conns.Forget(p); x.scans != nil && x.scans.in == p {
+		x.scans = nil
+	}
+}
 
 // End implements state.Part.
 func (x *Executor) End(bool) {
 	x.reviewUnchecked()
-	clear(x.conns)
-	x.portals, x.shown, x.signals = nil, shown{}, nil
+	x.conns.Clear()
+	x.portals, x.shown, x.signals, x.scans = nil, shown{}, nil, nil
 }
 
 // OwnSavepoints counts those that the router has made for itself in a participant.

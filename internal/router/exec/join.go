@@ -9,12 +9,12 @@ import (
 	"sync/atomic"
 
 	"github.com/jackc/pgx/v5/pgconn"
-	"github.com/jackc/pgx/v5/pgproto3"
 
 	"cleave/internal/base/crashpoint"
 	"cleave/internal/commit/xact"
 	"cleave/internal/cross/join"
 	"cleave/internal/pg/wire"
+	"cleave/internal/router/carpool"
 	"cleave/internal/router/state"
 	"cleave/internal/router/strategy"
 	"cleave/internal/router/txn"
@@ -28,6 +28,9 @@ var errMoved = errors.New("a table moved while the statement took its snapshots"
 
 // runAcross runs a statement whose tables are in several stores. Homes lists those that it writes or locks first.
 func (x *Executor) runAcross(homes []*store.Store, r *state.Request) (string, error) {
+	if r.Alone && !r.MayWrite {
+		x.Deferral.YieldToBacklog()
+	}
 	a, err := x.newAcross(homes, r)
 	if err != nil {
 		return "", err
@@ -64,6 +67,10 @@ func (x *Executor) runAcross(homes []*store.Store, r *state.Request) (string, er
 	if errors.Is(err, errOutdated) || errors.Is(err, errMoved) {
 		return "", cmp.Or[error](a.awaitNewer(), &AgainError{Cause: err})
 	}
+	if errors.Is(err, errHostFailed) {
+		r.Join.Parties++
+		return "", &AgainError{Cause: err}
+	}
 	if errors.Is(err, txn.ErrMomentGone) {
 		r.Join.MissedCut = true
 		return "", &AgainError{Cause: err, Waits: true}
@@ -85,10 +92,17 @@ func (x *Executor) onlyAnswers(r *state.Request) bool {
 func (a *across) run(r *state.Request) (tag string, err error) {
 	x := a.x
 	defer a.memory.Release()
+	defer a.leaveParty()
 	a.evaluating = false
 	home, query, err := a.rewrite(r)
 	if err != nil {
 		return "", err
+	}
+	if a.answer != nil {
+		x.NoteUse(a.snapshotted[0], r)
+		r.RanAt, x.Tx.Last = a.snapshotted[0], a.snapshotted[0]
+		x.Out.Append(a.answer.Messages...)
+		return a.answer.Tag, nil
 	}
 	crashpoint.Hit("join/fetched")
 	if a.evaluating = true; !a.throughout {
@@ -122,6 +136,9 @@ func (a *across) run(r *state.Request) (tag string, err error) {
 	for i := 0; i < len(a.afterwards) && err == nil && p.Begun(); i++ {
 		p.Owe(a.afterwards[i])
 	}
+	if err == nil {
+		a.serveParty(r, home)
+	}
 	if e, ok := errors.AsType[*pgconn.PgError](err); ok {
 		e.Position = 0 // is not in the client's text
 	}
@@ -146,6 +163,7 @@ type across struct {
 
 	mayLoosen, loose bool // each pipeline is a transaction of its own, in the stores where none has begun
 	mayOverlap       bool
+	mayTally         bool
 	hears            bool        // all of it runs under hearingSignals
 	listener         *listener   // or else its fetches have this, if the session can be signalled
 	holdsAsItGoes    bool        // each pipeline takes the table locks
@@ -153,6 +171,10 @@ type across struct {
 
 	snapshotted []*txn.Participant // by takeSnapshots
 	ownBegin    string             // the transaction's, from before that
+	member      membership
+	answer      *carpool.Answer // from its party's host
+
+	connecting func() error // nil unless that has been put off
 }
 
 func (x *Executor) newAcross(homes []*store.Store, r *state.Request) (*across, error) {
@@ -174,15 +196,31 @@ func (x *Executor) newAcross(homes []*store.Store, r *state.Request) (*across, e
 	if first := x.Stores.First(); runsInFirst(r.Plan) && !slices.Contains(homes, first) {
 		homes = append(homes, first)
 	}
-	// Connections are taken in one order, and before commits are held for the cut.
 	slices.SortFunc(homes, func(x, y *store.Store) int { return x.Index - y.Index })
 	for _, at := range homes {
 		a.participants[at.Index] = x.Tx.Participant(at)
-		if err := x.Tx.Connect(a.participants[at.Index]); err != nil {
-			return nil, err
-		}
 	}
-	return a, nil
+	// Connections are taken in one order, and before commits are held for the cut. A lone read may turn out to need none.
+	a.connecting = sync.OnceValue(func() error {
+		for _, at := range homes {
+			if err := x.Tx.Connect(a.participants[at.Index]); err != nil {
+				return err
+			}
+		}
+		return nil
+	})
+	if r.Alone && strategy.PlainJoin(r.Plan) && len(x.Pinned) == 0 {
+		return a, nil
+	}
+	return a, a.connect()
+}
+
+// connect gives all the participants their connections, unless they have had them.
+func (a *across) connect() error {
+	if a.connecting == nil {
+		return nil
+	}
+	return a.connecting()
 }
 
 // runsInFirst says whether a statement needs what only the first store has: the session's advisory locks and temporary
@@ -194,9 +232,9 @@ func runsInFirst(p *analyze.Plan) bool {
 
 func (a *across) request(cache *analyze.Cache, r *state.Request) join.Request {
 	return join.Request{
-		Cache: cache, Statement: r.Statement, Query: r.Query, Role: a.x.Env.Role, Token: a.x.Token,
+		Cache: cache, Statement: r.Statement, Query: r.Query, Role: a.x.Env.Role, Token: a.x.Token(),
 		Stores: a, Owner: a.owner, Home: join.Anywhere, Limit: join.DefaultLimit, Memory: &a.memory,
-		Mark: a.mark, Hold: a.holdStill, Careful: r.Join.Failure != nil, Unsteady: r.Join.Unsteady,
+		AskOfView: a.askOfView, Mark: a.mark, Hold: a.holdStill, Careful: r.Join.Failure != nil, Unsteady: r.Join.Unsteady,
 	}
 }
 
@@ -213,18 +251,18 @@ func (a *across) rewrite(r *state.Request) (home int, query wire.Query, err erro
 		if a.holdsAsItGoes = false; !errors.Is(err, join.ErrNeedsCut) {
 			return home, query, err
 		}
-		a.loose = false
+		a.loose, a.mayTally = false, a.mayLoosen && !errors.Is(err, join.ErrManyRows)
 	}
 	switch {
 	case tx.Frozen != nil:
 		err = a.hold()
 	case r.Alone && (tx.Isolation == txn.RepeatableRead || !r.MayWrite && !r.Advisory && len(r.Locks) == 0):
-		err = a.takeSnapshots(r)
+		err = a.takeSnapshots(r, request)
 	default:
 		request.Cut, request.Afterwards = a.cut, func(queries []wire.Query) { a.afterwards = queries }
 		err = a.hold()
 	}
-	if err != nil {
+	if err != nil || a.answer != nil {
 		return 0, query, err
 	}
 	return join.Rewrite(x.Tx.Context(), request)
@@ -232,14 +270,31 @@ func (a *across) rewrite(r *state.Request) (home int, query wire.Query, err erro
 
 // takeSnapshots makes a statement that is a whole transaction REPEATABLE READ, which it cannot tell from READ
 // COMMITTED. Its home can then read its own tables as of the cut.
-func (a *across) takeSnapshots(r *state.Request) error {
+func (a *across) takeSnapshots(r *state.Request, request join.Request) error {
 	x := a.x
 	a.ownBegin, x.Tx.Begin = x.Tx.Begin, "BEGIN ISOLATION LEVEL REPEATABLE READ"
 	for _, p := range a.participants {
 		a.snapshotted = append(a.snapshotted, p)
 	}
 	slices.SortFunc(a.snapshotted, func(p, q *txn.Participant) int { return p.Store.Index - q.Store.Index })
-	if err := x.Tx.ShareMoment(a.snapshotted, a.tables, r.Join.MissedCut, a.holdIn); err != nil {
+	a.begun, a.saved = nil, nil // their transactions end here
+	a.connecting = nil          // this does it
+	if err := a.tally(r, request); a.answer != nil || err != nil {
+		return err
+	}
+	booked := func(*txn.Moment) {}
+	if a.mayJoinParty(r) {
+		booked = a.enrolment(r, join.AsCompanion(request))
+	}
+	moment, err := x.Tx.AwaitMoment(a.snapshotted, a.tables, r.Join.MissedCut, booked)
+	if err != nil {
+		return err
+	}
+	defer moment.Leave()
+	if a.answer, err = a.awaitHost(); a.answer != nil || err != nil {
+		return err
+	}
+	if err := x.Tx.ShareMoment(moment, a.snapshotted, a.tables, a.holdIn); err != nil {
 		return err
 	}
 	return a.confirmOwners()
@@ -284,6 +339,9 @@ func (a *across) Exec(_ context.Context, at int, queries ...wire.Query) ([]wire.
 }
 
 func (a *across) exec(at int, queries []wire.Query) ([]wire.Result, error) {
+	if err := a.connect(); err != nil {
+		return nil, err
+	}
 	defer a.listener.use(at)()
 	x, p := a.x, a.participants[at]
 	if a.proof == nil && (!a.loose || p.Begun()) { // a proof only follows up, and leaves the session to the statement beside it
@@ -296,24 +354,4 @@ func (a *across) exec(at int, queries []wire.Query) ([]wire.Result, error) {
 		p.Conn().Queue(&queries[i])
 	}
 	return x.Tx.Send(p, nil)
-}
-
-func (a *across) ParamTypes(_ context.Context, at int, q wire.Query) ([]uint32, error) {
-	defer a.listener.use(at)()
-	p := a.participants[at]
-	if err := a.x.Tx.Open(p); err != nil {
-		return nil, err
-	}
-	q.Once = true
-	p.Conn().QueueDescribe(&q)
-	var d state.Description
-	if _, err := a.x.Tx.Send(p, &d); err != nil {
-		return nil, err
-	}
-	var types pgproto3.ParameterDescription
-	err := types.Decode(d.Params)
-	for i := 0; i < len(types.ParameterOIDs) && p.Conn().Translator != nil; i++ {
-		types.ParameterOIDs[i] = p.Conn().Translator.ToStore(types.ParameterOIDs[i])
-	}
-	return types.ParameterOIDs, err
 }

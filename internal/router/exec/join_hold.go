@@ -23,6 +23,9 @@ import (
 // errOutdated reports a plan or a snapshot that is older than the statement's locks.
 var errOutdated = errors.New("a table changed while the statement waited for its locks")
 
+// errFailedByOldPlan takes its place once the transaction has failed.
+func errFailedByOldPlan() error { return sqlstate.Errorf(sqlstate.Retry, "%v", errOutdated) }
+
 // hold takes the statement's table locks in all its stores.
 func (a *across) hold() error {
 	var all errgroup.Group
@@ -53,8 +56,8 @@ func (a *across) execHolding(at int, before, after []wire.Query) ([]wire.Result,
 		return nil, err
 	}
 	outdated := a.checkHeld(at, results[n])
-	if outdated != nil && err != nil && a.participants[at].Begun() { // the old plan has failed the transaction
-		return nil, sqlstate.Errorf(sqlstate.Retry, "%v", outdated)
+	if outdated != nil && err != nil && a.participants[at].Begun() {
+		return nil, errFailedByOldPlan()
 	}
 	return slices.Delete(results, n, n+1), cmp.Or(outdated, err)
 }
@@ -82,9 +85,9 @@ func (a *across) held(at int) (tableList, modeList, outlineList, nameList string
 func (a *across) holdQuery(at int) wire.Query {
 	tables, modes, outlines, names := a.held(at)
 	if a.snapshotted != nil {
-		return wire.Text(`SELECT cleave.hold_snapshot($1, $2), cleave.has_traces($1, $2, $3, $4)`, a.x.Token, tables, outlines, names)
+		return wire.Text(`SELECT cleave.hold_snapshot($1, $2), cleave.has_traces($1, $2, $3, $4)`, a.x.Token(), tables, outlines, names)
 	}
-	return wire.Text(`SELECT cleave.hold_tables($1, $2, $5), cleave.has_traces($1, $2, $3, $4)`, a.x.Token, tables, outlines, names, modes)
+	return wire.Text(`SELECT cleave.hold_tables($1, $2, $5), cleave.has_traces($1, $2, $3, $4)`, a.x.Token(), tables, outlines, names, modes)
 }
 
 // checkHeld takes the result of a holdQuery. It is called for different stores at once.

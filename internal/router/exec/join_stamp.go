@@ -8,15 +8,16 @@ import (
 	"sync/atomic"
 	"time"
 
+	"cleave/internal/cross/join"
 	"cleave/internal/pg/literal"
 	"cleave/internal/pg/sqlstate"
 	"cleave/internal/pg/wire"
 	"cleave/internal/sql/catalog"
 )
 
-// The functions of a holdQuery cost a small read more than its rows do, and a new backend many times more. So a read that is a whole
-// transaction first compares a stamp: the versions of its tables' rows in the catalogs. If the query has passed under that stamp, it
-// is left out. Under any other, the read starts over with it.
+// The functions of a holdQuery cost a small read more than its rows do, and a new backend many times more. So an optimistic read, or one that is
+// a whole transaction, first compares a stamp: the versions of its tables' rows in the catalogs. If the query has passed under that
+// stamp, it is left out. Under any other, the read starts over with it.
 
 const stampSQL = `SELECT pg_catalog.concat(
 	ARRAY(SELECT (xmin, pg_catalog.pg_relation_filenode(oid)) FROM pg_catalog.pg_class WHERE oid %[1]s),
@@ -25,13 +26,13 @@ const stampSQL = `SELECT pg_catalog.concat(
 		UNION ALL SELECT xmin FROM pg_catalog.pg_enum WHERE oid OPERATOR(pg_catalog.>) 0), 0))
 	WHERE pg_catalog.pg_sequence_last_value('cleave.schema_clock') OPERATOR(pg_catalog.<=) %[2]d`
 
-// stampRest follows a lock that has failed, as it always does for a role that may read only some columns.
+// stampRest follows a lock that has failed.
 const stampRest = time.Second
 
 type stampKey struct {
-	store       int
-	tables      string
-	snapshotted bool
+	store        int
+	tables, role string
+	snapshotted  bool
 }
 
 type stamp struct {
@@ -45,7 +46,7 @@ func (a *across) stampIn(at int) *stamp {
 	unusual := func(rel *catalog.Relation) bool {
 		return rel.Kind != catalog.Table || rel.Children != nil || rel.RowSecurity
 	}
-	if !a.mayLoosen || a.snapshotted == nil && (!a.loose || a.participants[at].Begun()) || a.plan.Stored != nil || slices.ContainsFunc(a.plan.Reads, unusual) {
+	if !a.holdsAsItGoes && (!a.mayLoosen || a.snapshotted == nil) || a.x.Tx.ChangedSchema || a.plan.Stored != nil || slices.ContainsFunc(a.plan.Reads, unusual) {
 		return nil
 	}
 	var tables []string
@@ -60,7 +61,7 @@ func (a *across) stampIn(at int) *stamp {
 	if a.plan.StampMemo.Load() == nil {
 		a.plan.StampMemo.CompareAndSwap(nil, new(sync.Map))
 	}
-	stamps, key := a.plan.StampMemo.Load().(*sync.Map), stampKey{at, strings.Join(tables, ", "), a.snapshotted != nil}
+	stamps, key := a.plan.StampMemo.Load().(*sync.Map), stampKey{at, strings.Join(tables, ", "), a.x.Env.Role, a.snapshotted != nil}
 	s, ok := stamps.Load(key)
 	if !ok {
 		s, _ = stamps.LoadOrStore(key, newStamp(key, tables, a.plan.Version))
@@ -77,6 +78,9 @@ func newStamp(key stampKey, tables []string, version int64) *stamp {
 		tables[i] = "pg_catalog.to_regclass(" + literal.Text(name) + ")"
 	}
 	s.query.SQL = fmt.Sprintf(stampSQL, "OPERATOR(pg_catalog.=) ANY (ARRAY["+strings.Join(tables, ", ")+"]::pg_catalog.oid[])", version)
+	for _, table := range tables { // or the lock would fail
+		s.query.SQL += " AND pg_catalog.has_table_privilege(" + table + ", 'SELECT')"
+	}
 	return s
 }
 
@@ -84,14 +88,7 @@ func newStamp(key stampKey, tables []string, version int64) *stamp {
 func (a *across) execStamped(s *stamp, at int, queries []wire.Query) ([]wire.Result, error) {
 	passed := s.passed.Load()
 	if passed == nil {
-		results, err := a.execHolding(at, []wire.Query{s.query}, queries)
-		if err != nil {
-			return nil, err
-		}
-		if failed := s.failed.Load(); len(results[0].Rows) > 0 && (failed == nil || time.Since(*failed) > stampRest) {
-			s.passed.Store(new(string(results[0].Rows[0][0])))
-		}
-		return results[1:], nil
+		return a.renewStamp(s, at, queries)
 	}
 	results, err := a.exec(at, append([]wire.Query{s.lock, s.query}, queries...))
 	if len(results) >= 2 && len(results[1].Rows) > 0 && string(results[1].Rows[0][0]) == *passed {
@@ -103,6 +100,26 @@ func (a *across) execStamped(s *stamp, at int, queries []wire.Query) ([]wire.Res
 		}
 		s.failed.Store(new(time.Now()))
 	}
-	s.passed.CompareAndSwap(passed, nil)
-	return nil, errOutdated
+	if s.passed.CompareAndSwap(passed, nil); err == nil && queries == nil { // nothing has been read under it
+		return a.renewStamp(s, at, nil)
+	}
+	switch {
+	case err == nil || a.snapshotted != nil || !a.participants[at].Begun():
+		return nil, errOutdated
+	case sqlstate.Of(err) == sqlstate.InsufficientPrivilege || a.marked && join.MayBeNeedless(err):
+		return nil, err
+	}
+	return nil, errFailedByOldPlan()
+}
+
+// renewStamp is execHolding, and keeps the stamp that it has passed under.
+func (a *across) renewStamp(s *stamp, at int, queries []wire.Query) ([]wire.Result, error) {
+	results, err := a.execHolding(at, []wire.Query{s.query}, queries)
+	if err != nil {
+		return nil, err
+	}
+	if failed := s.failed.Load(); len(results[0].Rows) > 0 && (failed == nil || time.Since(*failed) > stampRest) {
+		s.passed.Store(new(string(results[0].Rows[0][0])))
+	}
+	return results[1:], nil
 }

@@ -53,7 +53,7 @@ func (x *Executor) runLateWork() error {
 		}
 		for _, p := range x.Tx.Participants() {
 			if pending(p) {
-				if err := x.fireLate(p); err != nil {
+				if err := x.watchingScans(p, func() error { return x.fireLate(p) }); err != nil {
 					return err
 				}
 			}
@@ -93,7 +93,8 @@ func (x *Executor) FireEarly(set func() error) error {
 	firing := slices.DeleteFunc(x.Tx.Begun(), func(p *txn.Participant) bool { return !p.Writer || !p.ReadsLate && !x.conns.Of(p).firesLate })
 	routed, split := x.Tx.View, len(x.Tx.View.Seeded) > 1
 	for _, p := range firing {
-		if split {
+		inner := set
+		if set = func() error { return x.watchingScans(p, inner) }; split {
 			p.Owe(x.CountUses(x.conns.Of(p).ranOpaque))
 		}
 	}

@@ -45,7 +45,7 @@ func (x *Executor) recordOf(r *state.Request) *readRecord {
 }
 
 func (record *readRecord) pays() bool {
-	return record.quick.Load() && record.tame && (record.rest.Load() <= 0 || record.rest.Add(-1) < 0)
+	return record.quick.Load() && (record.rest.Load() <= 0 || record.rest.Add(-1) < 0)
 }
 
 func (x *Executor) runListed(p *txn.Participant, r *state.Request) (tag string, err error) {
@@ -55,7 +55,8 @@ func (x *Executor) runListed(p *txn.Participant, r *state.Request) (tag string, 
 		tag, err = x.runPlainly(p, r, x.chooseAt(p, r, strategy.Listed))
 		record.quick.Store(time.Since(began) < quickRead)
 	}
-	if shared := r.Alone && x.pointMemoOf(r).byKey; !shared && record.pays() {
+	mayFail := r.Alone && x.pointMemoOf(r).byKey && x.chooseAt(p, r, strategy.Listed) == strategy.Alone // and take no transaction with it
+	if (record.tame || mayFail) && record.pays() {
 		listing := &state.Listing{}
 		if listing.Query, err = x.listingFor(p, r); err != nil {
 			return "", err
@@ -90,7 +91,7 @@ func (x *Executor) unlessMissed(p *txn.Participant, r *state.Request, listing *s
 			verdict = errMissedCommit
 		}
 	})
-	holds := func(int) (bool, error) {
+	holds := func() (bool, error) {
 		if listing.Answer.Tag == "" {
 			return false, nil
 		}
@@ -104,7 +105,7 @@ func (x *Executor) unlessMissed(p *txn.Participant, r *state.Request, listing *s
 			verdict = nil
 			return true, nil
 		}
-		return holds(0)
+		return holds()
 	})
 	return verdict
 }

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"maps"
 	"slices"
 
 	"cleave/internal/base/sleep"
@@ -14,6 +15,7 @@ import (
 	"cleave/internal/router/strategy"
 	"cleave/internal/router/txn"
 	"cleave/internal/sql/analyze"
+	"cleave/internal/sql/catalog"
 	"cleave/internal/store"
 )
 
@@ -65,8 +67,10 @@ func (x *Executor) CatchUp(p *txn.Participant, requests []*state.Request, leader
 	if x.Attempt.Outplanned = false; len(requests) == 0 {
 		return nil
 	}
+	planned := x.Tx.View.Catalog
 	for i, r := range requests {
-		if i == 0 || r.Plan != requests[i-1].Plan && p.Store.Last().State.Unsurveyed {
+		known := p.Store.Last().State
+		if i == 0 || r.Plan != requests[i-1].Plan && (known.Unsurveyed || known.Schema > x.Tracker.Latest().Catalog.Version) {
 			if _, err := x.awaitSchemaOf(x.Tx.Context(), p.Store, r.Plan); err != nil {
 				return abandon(p, cmp.Or(x.Tx.Interruption(), err))
 			}
@@ -74,8 +78,12 @@ func (x *Executor) CatchUp(p *txn.Participant, requests []*state.Request, leader
 		if x.Tracker.Latest().Catalog.Version <= r.Version {
 			continue
 		}
+		retyped := r.Query.Reusable != "" && strategy.Retyped(r.Statement, planned, x.Tracker.Latest().Catalog)
 		if err := x.planAgain(p, r); err != nil {
 			return err
+		}
+		if retyped {
+			return ErrOutplanned
 		}
 		if r != leader && r.SessionState {
 			if err := x.FollowSessionState(r); err != nil {
@@ -86,6 +94,19 @@ func (x *Executor) CatchUp(p *txn.Participant, requests []*state.Request, leader
 	return nil
 }
 
+// gainOf returns what a store's schema gives a statement that its plan lacks.
+func (x *Executor) gainOf(ctx context.Context, at *store.Store, st analyze.Statement) (analyze.Gain, error) {
+	newer, err := x.awaitSchemaOf(ctx, at, st.Plan)
+	if temporary, _ := x.TempFunctionsIn(st); err != nil || !newer || len(temporary) > 0 { // no other session can replace those
+		return analyze.Gain{}, err
+	}
+	later, err := x.Tracker.Latest().Analyzer.Get(st.SQL, st.Path)
+	if err != nil {
+		return analyze.Gain{}, err
+	}
+	return later[0].GainOver(st.Plan), nil
+}
+
 // awaitSchemaOf says whether a store has a later schema than a plan's, and returns once the router has that too.
 func (x *Executor) awaitSchemaOf(ctx context.Context, at *store.Store, plan *analyze.Plan) (bool, error) {
 	ctx, cancel := context.WithTimeout(ctx, store.HoldLimit)
@@ -94,18 +115,39 @@ func (x *Executor) awaitSchemaOf(ctx context.Context, at *store.Store, plan *ana
 	if err != nil {
 		return false, err
 	}
-	version := g.State.Catalog
+	version := g.State.Schema
 	if g.State.Unsurveyed && at.Index != 0 { // the first store's own changes are in its catalog
 		if version, err = awaitSurvey(ctx, at, plan); err != nil {
 			return false, err
 		}
 	}
-	if version <= plan.Version {
+	if version <= plan.Version || !g.State.Unsurveyed && x.spares(ctx, version, plan) {
 		return false, nil
 	}
 	x.Stores.First().Kick()
 	_, err = x.Tracker.AwaitCatalog(ctx, version)
 	return true, err
+}
+
+// spares says whether a version is the only one after a plan's, and is known to have left alone all that the plan reaches. A catalog takes
+// a while to load, and every statement in every store would otherwise wait for that, each with a connection.
+func (x *Executor) spares(ctx context.Context, version int64, plan *analyze.Plan) bool {
+	first := x.Stores.First()
+	if first.Last().State.Schema < version {
+		_, _ = first.Refresh(ctx) // after a failure it shows another version
+	}
+	altered := first.Last().State.Altered
+	if altered == nil || altered.Version != version || version != plan.Version+1 || !strategy.Transparent(plan) || plan.Stored != nil {
+		return false
+	}
+	concerns := func(rel *catalog.Relation) bool {
+		return rel.Kind != catalog.Table || rel.Children != nil || rel.RowSecurity || altered.Tables[rel.OID] != "" ||
+			slices.Contains(slices.Collect(maps.Values(altered.Tables)), rel.Name)
+	}
+	reachesFurther := func(rel *catalog.Relation) bool {
+		return rel.ReferencedBy != nil || rel.Triggers != nil || rel.HasRules
+	}
+	return !slices.ContainsFunc(slices.Concat(plan.Reads, plan.Writes, plan.Locks, plan.Consults), concerns) && !slices.ContainsFunc(plan.Writes, reachesFurther)
 }
 
 var errUnsurveyed = sqlstate.Errorf(sqlstate.Retry, "a table or function has just been changed by DDL that bypassed the routers")
@@ -198,6 +240,8 @@ func (x *Executor) undoOutplanned(r *state.Request, err error, homes []*store.St
 	if !errors.Is(err, ErrOutplanned) || !untouched || !x.Out.Retract(start) {
 		if r.Convoy == nil {
 			x.Out.RetractRows(start)
+		} else if x.Out.Retract(start) { // the error is then the first one's
+			r.Convoy = nil
 		}
 		return err
 	}

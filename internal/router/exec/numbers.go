@@ -119,7 +119,7 @@ func (x *Executor) shareID(r *state.Request, homes []*store.Store) error {
 			return err
 		}
 		first.Writer = true
-		x.Tx.Record(state.Logged{Query: wire.Text(tell, x.Token, string(id[0].Rows[0][0]))}, first)
+		x.Tx.Record(state.Logged{Query: wire.Text(tell, x.Token(), string(id[0].Rows[0][0]))}, first)
 	}
 	return x.RewriteTree(r, func(tree *pg.Node) (changed bool, _ error) {
 		for _, call := range analyze.Find[*pg.FuncCall](tree) {

@@ -45,7 +45,7 @@ func (a *across) Confirm(ctx context.Context) error {
 		if err != nil {
 			return err
 		}
-		if g.Primary != p.Conn().Primary {
+		if p.Conn() != nil && g.Primary != p.Conn().Primary {
 			return &wire.LostError{Cause: store.ErrDeposed.Error()}
 		}
 	}

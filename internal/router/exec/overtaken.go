@@ -34,7 +34,7 @@ func (x *Executor) bookmarkRead(r *state.Request, homes []*store.Store) (b bookm
 		return nil
 	}
 	for _, at := range homes {
-		b = b.add(x.Tx.Participant(at))
+		b = x.addBookmark(b, x.Tx.Participant(at))
 	}
 	return b
 }
@@ -47,12 +47,18 @@ func (x *Executor) Repeatable(r *state.Request) bool {
 	return x.onlyAnswers(r) && !r.MayWrite && len(r.Locks)+len(r.Sequences) == 0
 }
 
-func (b bookmarks) add(p *txn.Participant) bookmarks {
+func (x *Executor) addBookmark(b bookmarks, p *txn.Participant) bookmarks {
 	if !p.Begun() {
 		return b
 	}
 	p.Owe(setBookmark)
+	x.conns.Of(p).bookmarked = true
 	return append(b, p)
+}
+
+// remaining leaves out the participants that the statement has begun anew, as a lone join does for its cut.
+func (x *Executor) remaining(b bookmarks) bookmarks {
+	return slices.DeleteFunc(b, func(p *txn.Participant) bool { return !x.conns.Of(p).bookmarked })
 }
 
 func (b bookmarks) release() {
@@ -83,7 +89,7 @@ func (x *Executor) queueReadCounts(p *txn.Participant, r *state.Request) {
 		return
 	}
 	if x.conns.Of(p).hidReads = true; x.Tx.View.AnyMoving() {
-		p.Conn().QueueSilent(new(wire.Text(`SELECT cleave.count_reads($1)`, x.Token)))
+		p.Conn().QueueSilent(new(wire.Text(`SELECT cleave.count_reads($1)`, x.Token())))
 	}
 }
 
@@ -154,7 +160,7 @@ func (x *Executor) dropUnmarked(homes []*store.Store, b bookmarks) {
 func (x *Executor) ReadForKey(p *txn.Participant, table *catalog.Relation, queries []wire.Query) ([]wire.Result, error) {
 	for start := time.Now(); x.Tx.MayBeOvertaken(table); {
 		homes := []*store.Store{p.Store}
-		planned, untouched, b := x.Tx.View, x.Untouched(homes), bookmarks(nil).add(p)
+		planned, untouched, b := x.Tx.View, x.Untouched(homes), x.addBookmark(nil, p)
 		results, err := x.Tx.ExecRead(p, table, queries)
 		if err == nil {
 			b.release()

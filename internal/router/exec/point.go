@@ -12,6 +12,9 @@ import (
 	"cleave/internal/store"
 )
 
+// Beside a sale, a read waits for company if its session's last one ended leisure ago. So a run of reads is hardly slowed.
+const leisure = 10 * time.Millisecond
+
 // pointMemo is kept with the plan of a read that has been a whole transaction.
 type pointMemo struct {
 	byKey bool
@@ -30,15 +33,23 @@ func (x *Executor) pointMemoOf(r *state.Request) *pointMemo {
 // runPoint is runAlone, in one pipeline with other sessions' reads if it can be and the store is busy with those.
 func (x *Executor) runPoint(p *txn.Participant, r *state.Request) (string, error) {
 	memo := x.pointMemoOf(r)
-	if !memo.byKey || r.Listing != nil || r.Rewritten || r.Portal.MaxRows > 0 || len(x.Pinned) > 0 || x.Tx.KeepsSnapshot() {
+	if !memo.byKey || r.Rewritten || r.Portal.MaxRows > 0 || len(x.Pinned) > 0 || x.Tx.KeepsSnapshot() {
 		return x.runAlone(p, r)
 	}
 	if !memo.quick.Load() {
 		return x.runOnTrial(p, r, memo)
 	}
-	lane, read := &x.lanes[p.Store.Index], carpool.Read{Guards: x.Tx.ReadGuards(p, r.Reads), Query: &r.Query, Describe: r.Portal.Describe}
+	lane, read := x.lanes.Of(p.Store), carpool.Read{Guards: x.Tx.ReadGuards(p, r.Reads), Query: &r.Query, Describe: r.Portal.Describe}
+	read.Shareable = strategy.SameForAll(r.Plan)
+	if x.Deferral.Crowded() {
+		read.Patient = time.Since(x.lastPoint) > leisure
+		defer func() { x.lastPoint = time.Now() }()
+	}
 	if r.Probe != nil {
 		read.Probe = &r.Probe.Query
+	}
+	if r.Listing != nil {
+		read.Listing = &r.Listing.Query
 	}
 	answer, seated := x.ride(lane.Waiting(), p, r, read)
 	if !seated {
@@ -63,6 +74,9 @@ func (x *Executor) runPoint(p *txn.Participant, r *state.Request) (string, error
 		return x.runOnTrial(p, r, memo)
 	}
 	r.RanAt, x.Tx.Last, r.ProbeHolds = p, p, r.Probe != nil && r.Probe.Holds(answer.Probe)
+	if r.Listing != nil {
+		r.Listing.Answer = answer.Listing
+	}
 	x.Out.Append(answer.Messages...)
 	return answer.Tag, nil
 }
@@ -70,6 +84,9 @@ func (x *Executor) runPoint(p *txn.Participant, r *state.Request) (string, error
 // runOnTrial runs a read by itself, and notes whether its kind would hold others up.
 func (x *Executor) runOnTrial(p *txn.Participant, r *state.Request, memo *pointMemo) (string, error) {
 	if err := x.Tx.Interruption(); err != nil {
+		return "", err
+	}
+	if err := x.Tx.Connect(p); err != nil { // untimed, or the queue that unshared reads cause would keep them unshared
 		return "", err
 	}
 	began, start, size := time.Now(), x.Out.Mark(), len(x.Out.Buffer)

@@ -18,7 +18,7 @@ func (x *Executor) runProbed(p *txn.Participant, r *state.Request) (tag string, 
 	}
 	start := x.Out.Mark()
 	x.Out.Stands = func() bool { return false }
-	tag, err = x.runPlainly(p, r, x.chooseAt(p, r, strategy.Optimistic))
+	tag, err = x.runPlainly(p, r, x.chooseAt(p, r, strategy.Listed)) // which is the last of the tries
 	x.Out.Stands, r.Probe = nil, nil
 	if done = err != nil || r.ProbeHolds; !done {
 		x.Out.Retract(start)

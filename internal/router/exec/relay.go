@@ -26,7 +26,7 @@ type relay struct {
 
 // receive sends the participant's pipeline, in which one step is relayed, and returns that step's tag.
 func (rl *relay) receive(p *txn.Participant, r *state.Request) (string, error) {
-	rl.simple = r.Simple
+	rl.simple, rl.x.answer.from = r.Simple, p
 	rl.drawing = rl.x.Sequences.BeginDrawing(p)
 	results, err := rl.x.Tx.Receive(p, rl)
 	err, rl.drawing = rl.drawing.End(err), nil
@@ -38,7 +38,7 @@ func (rl *relay) receive(p *txn.Participant, r *state.Request) (string, error) {
 	if r.Probe != nil && len(results) > 0 {
 		r.ProbeHolds, results = r.Probe.Holds(results[0]), results[1:]
 	}
-	if err != nil {
+	if err = rl.x.confirmScans(err); err != nil {
 		return "", err
 	}
 	rl.x.TakeReadBacks(r, results[1:])

@@ -42,6 +42,7 @@ func (x *Executor) Retry(r *state.Request, steps func(*state.Request) error, try
 		if fresh, r.Convoy = again.AsSent, nil; fresh {
 			*r = asSent
 		}
+		r.Query.Reusable = "" // it was judged by its first plan
 		wrote := r.SeenToWrite.Load()
 		if r.Statement, err = x.AnalyzeAgain(r.Statement); err != nil {
 			return "", err

@@ -32,13 +32,19 @@ func (x *Executor) Try(r *state.Request) (string, error) {
 	if x.Tx.View.Stamp != planned.Stamp { // the plan, or the route of its first tables, is out of date
 		return "", &AgainError{Cause: errOutdated}
 	}
+	if len(homes) > 1 && 0 < r.Version && r.Version < x.CurrentCatalog().Schema { // an earlier step has waited for a lease; one store would notice by itself
+		return "", &AgainError{Cause: errOutdated, AsSent: true}
+	}
 	if err := cmp.Or(x.Tx.Isolate(r.Plan, r.Alone, homes), x.enterForHold(r), x.enterForHiddenReads(r, homes[0])); err != nil {
 		return "", err
 	}
 	untouched, marked := x.Untouched(homes), x.bookmarkRead(r, homes)
 	tag, err := x.Confirming(x.runsOf(r, homes), func() (string, error) {
-		return x.excludingChildren(homes, r, func() (string, error) { return x.runIn(homes, r) })
+		return x.excludingChildren(homes, r, func() (string, error) {
+			return x.heedingStranded(homes, r, func() (string, error) { return x.runIn(homes, r) })
+		})
 	})
+	marked = x.remaining(marked)
 	if _, again := errors.AsType[*AgainError](err); again {
 		marked.release()
 		return "", err
@@ -105,6 +111,11 @@ func (x *Executor) runWatched(p *txn.Participant, r *state.Request) (string, err
 
 // RunAt runs a statement whose tables are all in one store.
 func (x *Executor) RunAt(p *txn.Participant, r *state.Request) (string, error) {
+	if r.Early != nil {
+		if tag, done, err := x.takeEarly(p, r); done {
+			return tag, err
+		}
+	}
 	for how := strategy.Strategy(0); ; {
 		switch how = x.chooseAt(p, r, how); how { //nolint:exhaustive // runPlainly has the rest
 		case strategy.Ahead:
@@ -191,6 +202,7 @@ func (x *Executor) RunInside(p *txn.Participant, r *state.Request) (string, erro
 	}
 	x.QueueSchemaCheck(p, r)
 	x.Sequences.QueueCeilings(p, r)
+	x.foreseeSessionState(r)
 	p.Conn().QueueSync()
 	return x.relay.receive(p, r)
 }
@@ -337,6 +349,8 @@ func (x *Executor) TakeReadBacks(r *state.Request, results []wire.Result) {
 		x.Clock.TakeTime(results[0])
 	}
 	if r.ReadsDrawn {
-		x.Sequences.KeepDrawn(results[len(results)-1])
+		drawn := results[len(results)-1]
+		x.Sequences.KeepDrawn(drawn)
+		r.RanAt.DrewNothing = r.Alone && !r.State.Discards && len(drawn.Rows) == 0
 	}
 }

@@ -82,7 +82,7 @@ func (x *Executor) readOn(sb *store.Standby, p *txn.Participant, r *state.Reques
 	// The statement has one snapshot, so once a row has come, one wait covers the rest.
 	x.relay.hasRow = false
 	covered := false
-	visible := func(int) (_ bool, err error) {
+	visible := func() (_ bool, err error) {
 		if !covered {
 			err = sb.AwaitVisible(g)
 			covered = err == nil && x.relay.hasRow
@@ -93,7 +93,7 @@ func (x *Executor) readOn(sb *store.Standby, p *txn.Participant, r *state.Reques
 		if tag, err = x.relay.receive(there, r); err != nil {
 			return false, err
 		}
-		return visible(0)
+		return visible()
 	})
 	if x.Attempt.Outplanned { // newer code than the plan's may have left something there
 		x.Attempt.Outplanned, err = false, store.ErrStandby

@@ -50,15 +50,11 @@ func (x *Executor) reviewUnchecked() {
 }
 
 func (x *Executor) mayHaveLost(u unchecked) bool {
-	newer, err := x.awaitSchemaOf(x.Life, u.at.Store, u.Plan)
-	if temporary, _ := x.TempFunctionsIn(u.Statement); err != nil || !newer || len(temporary) > 0 { // no other session can replace those
-		return err != nil
-	}
-	later, err := x.Tracker.Latest().Analyzer.Get(u.SQL, u.Path)
+	gain, err := x.gainOf(x.Life, u.at.Store, u.Statement)
 	if err != nil {
 		return true
 	}
-	gain, lasting := later[0].GainOver(u.Plan), analyze.SessionLock
+	lasting := analyze.SessionLock
 	if !u.failed {
 		lasting |= analyze.SessionState | analyze.Settings | analyze.Temp
 	}

@@ -10,6 +10,8 @@ import (
 // No guard sees a sequence, a large object, LOCK or COPY TO. So where a statement may use what it does not name, its
 // store counts those uses before and after it, in the same pipeline, and refuses any of what is another store's.
 
+var resetCounts = wire.Query{SQL: `SELECT pg_catalog.pg_stat_force_next_flush()`}
+
 // hidesUses is also true of a later fetch from such a statement's cursor.
 func (x *Executor) hidesUses(p *txn.Participant, r *state.Request) bool {
 	return len(x.Tx.View.Seeded) > 1 && !r.NoTransaction && (r.Opaque || r.HiddenDDL || r.Kind == analyze.Fetch && x.conns.Of(p).ranOpaque)
@@ -26,13 +28,14 @@ func (x *Executor) noteNotifies(p *txn.Participant, r *state.Request) {
 // queueBeforeUses goes ahead of a statement.
 func (x *Executor) queueBeforeUses(p *txn.Participant, r *state.Request) {
 	x.noteNotifies(p, r)
+	x.queueBeforeScans(p, r)
 	if x.DDL.HidesFromTeams(r) && (!r.Commits || !r.Alone) {
-		p.Conn().QueueSilent(new(wire.Text(`SELECT cleave.note_teams($1)`, x.Token)))
+		p.Conn().QueueSilent(new(wire.Text(`SELECT cleave.note_teams($1)`, x.Token())))
 	}
 	switch {
 	case x.hidesUses(p, r) && r.Commits && r.Alone: // the counts must outlast a commit, so they start from nothing
 		if !x.conns.Of(p).ranOpaque { // RunSelfCommitting sends this in a pipeline of its own, and nothing may precede the statement in the next
-			p.Conn().QueueSilent(&wire.Query{SQL: `SELECT pg_catalog.pg_stat_force_next_flush()`})
+			p.Conn().QueueSilent(&resetCounts)
 		}
 		x.conns.Of(p).ranOpaque = true
 	case x.hidesUses(p, r):
@@ -52,7 +55,8 @@ func (x *Executor) queueBeforeUses(p *txn.Participant, r *state.Request) {
 
 // queueAfterUses follows it.
 func (x *Executor) queueAfterUses(p *txn.Participant, r *state.Request) {
-	if state.QueueGuardWaitAfter(p, r); r.Kind == analyze.CopyIn || !x.hidesUses(p, r) {
+	state.QueueGuardWaitAfter(p, r)
+	if x.queueAfterScans(p, r); r.Kind == analyze.CopyIn || !x.hidesUses(p, r) {
 		return
 	}
 	if !p.Begun() && len(r.Writes) > 0 { // it commits in this pipeline
@@ -61,6 +65,7 @@ func (x *Executor) queueAfterUses(p *txn.Participant, r *state.Request) {
 	if r.State.Resets || r.State.FreeSQL {
 		p.HideToken()
 	}
+	x.withhold(r)
 	confirm := x.ConfirmUses()
 	p.Conn().QueueSilent(&confirm)
 }

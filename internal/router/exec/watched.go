@@ -63,7 +63,7 @@ func (x *Executor) Watching(p *txn.Participant, r *state.Request, run func() (st
 	}
 	start, stop := x.Out.Mark(), x.Tx.KeepWatched(p.Store, w.tables)
 	tag, enough := "", true
-	holds := func(int) (bool, error) {
+	holds := func() (bool, error) {
 		if enough = enough && (r.Commits || x.stillWatched(p.Store, r, w)); !enough {
 			return false, txn.ErrMarksChanged
 		}
@@ -75,7 +75,7 @@ func (x *Executor) Watching(p *txn.Participant, r *state.Request, run func() (st
 			enough = true
 			return true, nil
 		}
-		return holds(0)
+		return holds()
 	})
 	if enough {
 		return tag, err

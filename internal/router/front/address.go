@@ -79,7 +79,7 @@ func (s *session) tellClient(r *state.Request, client netip.AddrPort) error {
 	s.Tx.AsksLate = s.Tx.AsksLate || r.State.AsksQuery && slices.ContainsFunc(r.Writes, strategy.HasDeferrableTrigger)
 	sent, _ := wire.Encode(r.Sent, s.Env.Encoding) // if that has changed since, the store goes by its own text
 	s.TellBuiltIns(r, `SELECT cleave.share_client()`,
-		wire.Text(setClientSQL, s.Token, client.Addr().String(), strconv.Itoa(int(client.Port())), sent))
+		wire.Text(setClientSQL, s.Token(), client.Addr().String(), strconv.Itoa(int(client.Port())), sent))
 	return nil
 }
 

@@ -11,6 +11,7 @@ import (
 	"github.com/jackc/pgx/v5/pgconn"
 	"github.com/jackc/pgx/v5/pgproto3"
 
+	"cleave/internal/base/socket"
 	"cleave/internal/pg/sqlstate"
 	"cleave/internal/pg/wire"
 	"cleave/internal/router/state"
@@ -138,7 +139,7 @@ func (s *session) forwardSignal(addr, as string, pid uint32, terminate bool) (fo
 func (s *session) terminate() {
 	s.mail.end(state.ErrTerminated)
 	s.Kill(state.ErrTerminated)
-	if tcp, ok := s.lookout.socket.(*net.TCPConn); ok {
+	if tcp, ok := s.lookout.socket.(*socket.Conn); ok {
 		_ = tcp.CloseRead()
 	}
 }

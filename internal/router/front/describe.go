@@ -18,6 +18,7 @@ import (
 	"cleave/internal/sql/analyze"
 	"cleave/internal/sql/catalog"
 	"cleave/internal/store"
+	"cleave/internal/store/pool"
 )
 
 // describeStatement has a store check the statement and describe it, unless that is done.
@@ -165,10 +166,25 @@ func (s *session) describeInside(p *txn.Participant, st *statement, q *wire.Quer
 			return err
 		}
 	}
+	if all := s.withOtherOwners(p, st); len(all) > 1 {
+		_, err := s.Tx.Consult(all, func(conn *pool.Conn) { conn.QueueDescribe(q) }, d)
+		return err
+	}
 	if err := s.Tx.Open(p); err != nil {
 		return err
 	}
 	p.Conn().QueueDescribe(q)
 	_, err := s.Tx.Send(p, d)
 	return err
+}
+
+// withOtherOwners returns a participant, and then those that own the statement's tables in its place.
+func (s *session) withOtherOwners(p *txn.Participant, st *statement) []*txn.Participant {
+	all := []*txn.Participant{p}
+	for _, rel := range slices.Concat(st.Writes, st.Reads) {
+		if owner := s.Tx.View.Place(rel.Root.Group).Store; owner != nil && st.Kind != analyze.Fetch && !slices.Contains(all, s.Tx.Participant(owner)) {
+			all = append(all, s.Tx.Participant(owner))
+		}
+	}
+	return all
 }

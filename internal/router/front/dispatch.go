@@ -108,6 +108,8 @@ func (s *session) dispatchOnce(r *state.Request) (tag string, err error) {
 		if tag, err := s.answerOrQueue(r); tag != "" || err != nil {
 			return tag, err
 		}
+	} else if err := s.Deferral.AwaitLent(r); err != nil {
+		return "", err
 	}
 	if tag, err = s.follow(r); !hot && !planOf(r.Plan).mayBeHot { // a schema change may have given it another plan
 		return tag, err
@@ -124,6 +126,9 @@ func (s *session) answerOrQueue(r *state.Request) (string, error) {
 	if tag, err := s.tryWithoutRunning(r); tag != "" || err != nil {
 		return tag, err
 	}
+	if err := s.Deferral.AwaitLent(r); err != nil {
+		return "", err
+	}
 	if err := s.Deferral.MakeWay(r); err != nil {
 		return "", err
 	}
@@ -133,7 +138,7 @@ func (s *session) answerOrQueue(r *state.Request) (string, error) {
 // follow runs a statement by its plan.
 func (s *session) follow(r *state.Request) (string, error) {
 	before := s.Env
-	tag, err := s.executor.Retry(r, s.takeSteps, s.perform)
+	tag, err := s.executor.Vouching(r, func() (string, error) { return s.executor.Retry(r, s.takeSteps, s.perform) })
 	if err == nil {
 		err = s.Retime(r, before)
 	}
@@ -141,6 +146,9 @@ func (s *session) follow(r *state.Request) (string, error) {
 		err = s.Clock.TellAgain(r)
 	}
 	if err == nil {
+		if r.Notification != "" {
+			s.Tx.Log = append(s.Tx.Log, state.Logged{Notification: r.Notification})
+		}
 		return tag, nil
 	}
 	if e, ok := errors.AsType[*pgconn.PgError](err); ok && r.Rewritten && e.Position != 0 {
@@ -162,6 +170,10 @@ func (s *session) perform(r *state.Request) (string, error) {
 		if err := s.Tx.BeforeSnapshot(s.Tx.Participant(s.Stores.First())); err != nil {
 			return "", err
 		}
+	}
+	if r.Kind == analyze.Notify && r.Notification != "" {
+		s.NoRows(r)
+		return "NOTIFY", nil
 	}
 	if s.DDL.RefreshesAcross(r) {
 		s.NoRows(r)

@@ -232,9 +232,10 @@ func (p *portal) use(st *statement) {
 }
 
 // mayStayPrepared says whether a connection may keep the statement for its next use, by any session.
-func (st *statement) mayStayPrepared() bool {
-	return st.name != "" && st.Plan != nil && !st.Time.Words && !st.State.Folds // which a plan would keep
-}
+func (st *statement) mayStayPrepared() bool { return st.name != "" && st.keepsNoValues() }
+
+// keepsNoValues says whether its plan would have nothing of one transaction or session.
+func (st *statement) keepsNoValues() bool { return st.Plan != nil && !st.Time.Words && !st.State.Folds }
 
 func (s *session) portal(name []byte) *portal {
 	if len(name) == 0 && s.unnamed.statement != nil {
@@ -299,6 +300,7 @@ func (s *session) execute(f *wire.Fields) error {
 	}
 	early := st.Commits && s.Tx.State == state.NoTransaction && s.onlyFollows('H') // its client waits for it, and sends Sync later
 	r.Alone = r.Next == 'S' || st.NoTransaction || st.Commits && s.onlyFollows('S') || early
+	r.Query.Reusable = s.reusable(st, r.Alone && s.Tx.State == state.NoTransaction)
 	if r.Commits { // a refusal of its row would come too late
 		r.Query.Promise = nil
 	}
@@ -364,7 +366,7 @@ func (s *session) runPortal(p *portal, r *state.Request) (tag string, err error)
 			defer s.InterruptAfter(limit, &err)()
 		}
 		if err = s.Deferral.MakeWay(r); err == nil {
-			tag, err = s.goOn(p.participant, r.Statement, more)
+			tag, err = s.executor.Vouching(r, func() (string, error) { return s.goOn(p.participant, r.Statement, more) })
 		}
 	case p.env != nil && p.env.Scope != s.Env.Scope && state.IsAnalysed(r.Plan):
 		return "", errRebind

@@ -95,7 +95,7 @@ func (f *factSources) Running(sql string) (answers []string, err error) {
 		if _, down := at.AwaitBriefly(f.s.Tx.Context()); down != nil {
 			continue
 		}
-		if answers, err = f.ask(answers, at, sql, strconv.Itoa(at.Index)); err != nil {
+		if answers, err = f.ask(answers, at, sql, strconv.Itoa(slices.Index(f.s.Stores.All(), at))); err != nil {
 			return nil, err
 		}
 	}

@@ -141,7 +141,7 @@ func (s *session) listen(r *state.Request) (string, error) {
 
 // listening has the session on the transaction's channels while it commits, so that it hears its own notifications.
 func (s *session) listening(commit func() error) (err error) {
-	had := len(s.Channels)
+	had, err := len(s.Channels), s.sendHeldToCommit()
 	for _, l := range s.Tx.Log {
 		if sub := l.Subscription; sub != nil && sub.Listen && err == nil {
 			err = s.listenOn(sub.Channel)

@@ -83,9 +83,6 @@ func assignments(options string) (all []string, _ error) {
 
 // startupSettings returns the settings in a start-up message, those in its "options" included.
 func startupSettings(params map[string]string) (map[string]string, error) {
-	if kind, asked := params["replication"]; asked && !isOff.MatchString(kind) {
-		return nil, sqlstate.Errorf(sqlstate.Unsupported, "a router takes no replication connections; connect to a store")
-	}
 	options, err := assignments(params["options"])
 	if err != nil {
 		return nil, err

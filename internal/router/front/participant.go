@@ -32,7 +32,7 @@ func (b borrower) Pinned(at *store.Store) bool { return b.s.Pinned[at] != nil }
 
 func (b borrower) CatchUp(p *txn.Participant) {
 	for _, l := range b.s.Tx.Log {
-		if l.Subscription == nil {
+		if l.Query.SQL != "" {
 			p.Conn().QueueSilent(&l.Query)
 		}
 	}
@@ -52,6 +52,7 @@ func (b borrower) Answered(conn *pool.Conn) {
 
 func (b borrower) Executed(results []wire.Result) { b.s.Keys.NoteKeys(results) }
 func (b borrower) Moving(place view.Place)        { b.s.Deferral.ReadyForFlip(place) }
+func (b borrower) Committing(p *txn.Participant)  { b.s.Keeper.ForeseeLasting(p) }
 func (b borrower) Settle(p *txn.Participant)      { b.s.Keeper.Settle(p) }
 
 func (b borrower) Dropped(p *txn.Participant) {

@@ -73,6 +73,9 @@ func (s *session) ConvoyFor(p *txn.Participant, r *state.Request) state.Follower
 
 // readFollower takes the next execution, if that is whole and plain, and nothing about it is in doubt.
 func (s *session) readFollower(unread *wire.Fields, unnamed *statement, plain func(*analyze.Plan) bool) (f follower, ok bool) {
+	if len(unread.Rest) == 0 || s.Deferral.AmidLoans() {
+		return f, false
+	}
 	kind, body := unread.Message()
 	if f.parsed = kind == 'P'; f.parsed {
 		if unnamed = readParse(&body); body.Err() != nil || unnamed.name != "" || wire.NeedsConverting(unnamed.text, s.Env.Encoding) ||
@@ -92,6 +95,7 @@ func (s *session) readFollower(unread *wire.Fields, unnamed *statement, plain fu
 		return f, false
 	}
 	f.use(st)
+	f.query.Reusable = s.reusable(st, false)
 	if kind, body = unread.Message(); kind == 'D' && string(body.Rest) == "P\x00" {
 		f.describe = true
 		kind, body = unread.Message()

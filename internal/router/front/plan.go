@@ -14,6 +14,7 @@ import (
 type plan struct {
 	steps    stepSet // that the shape may need
 	mayBeHot bool    // it may use a hot row, or disturb those who have deferred a write
+	unnamed  unnamedUses
 }
 
 // stepSet has a bit for each place in steps.
@@ -68,6 +69,7 @@ var steps = []step{
 	{"pages", func(p *analyze.Plan) bool { return p.State.UsesPages || p.State.HiddenPages != "" }, (*session).refuseStrayPages},
 	{"binary copy", func(p *analyze.Plan) bool { return p.Kind == analyze.CopyOut }, (*session).describeCopy},
 	{"seed", func(p *analyze.Plan) bool { return p.State.Random }, (*session).FollowSeed},
+	{"notifications", mayNotify, (*session).placeNotifications},
 	{"shadows", nil, (*session).RefuseShadows},
 }
 

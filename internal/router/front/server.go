@@ -19,6 +19,7 @@ import (
 
 	"cleave/internal/base/combine"
 	"cleave/internal/base/config"
+	"cleave/internal/base/socket"
 	"cleave/internal/cross/foreignkey"
 	"cleave/internal/cross/join"
 	"cleave/internal/router/carpool"
@@ -29,6 +30,7 @@ import (
 	"cleave/internal/router/sequences"
 	"cleave/internal/router/settings"
 	"cleave/internal/router/state"
+	"cleave/internal/store"
 	"cleave/internal/store/pool"
 )
 
@@ -70,7 +72,7 @@ type common struct {
 	prober    *foreignkey.Prober
 	hot       *deferral.HotRows
 	joins     *join.Memory
-	lanes     []carpool.Lane
+	lanes     *store.ByStore[carpool.Lane]
 }
 
 // NewServer takes the pools of the router's batches, which count against a role's limit too. Orders carries out the commands of teams.
@@ -84,7 +86,7 @@ func NewServer(router *state.Shared, self config.Router, hot *deferral.HotRows, 
 	r.common = common{
 		settings: settings.NewShared(router), clock: clock.NewShared(), sequences: &sequences.Shared{},
 		prober: foreignkey.NewProber(router.Token, router.Pools), hot: hot, joins: join.NewMemory(),
-		lanes: make([]carpool.Lane, len(router.Stores.All())),
+		lanes: &store.ByStore[carpool.Lane]{},
 	}
 	r.index = slices.IndexFunc(router.Cluster.Routers, func(other config.Router) bool { return other.Name == self.Name })
 	r.lastPID.Store(rand.Uint32()) // so that an id from before a restart is unlikely to be in use
@@ -122,7 +124,7 @@ func (r *server) Serve(ctx context.Context, listener net.Listener) {
 			time.Sleep(100 * time.Millisecond)
 			continue
 		}
-		clients.Go(func() { r.serveClient(conn) })
+		clients.Go(func() { r.serveClient(socket.New(conn)) })
 	}
 	r.draining.Store(true)
 	for _, s := range r.sessions.Range {

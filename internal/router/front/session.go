@@ -36,6 +36,7 @@ type session struct {
 
 	client    net.Conn // the socket, or TLS over it
 	in        *wire.Reader
+	fields    wire.Fields // of the present message
 	mail      mailbox
 	lookout   lookout
 	cancelKey []byte
@@ -94,6 +95,7 @@ func (s *session) serve() error {
 	for midway := false; ; {
 		if !s.in.HasMessage() && s.Out.Empty() {
 			s.lookout.watch(0)
+			s.Deferral.LookAhead()
 			if err := s.idle(); err != nil {
 				return err
 			}
@@ -122,7 +124,7 @@ func endsExecution(kind byte) bool { return kind == 'S' || kind == 'H' || kind =
 
 // handle returns an error only if the session cannot go on.
 func (s *session) handle(kind byte, body []byte) error {
-	f := wire.Fields{Rest: body}
+	s.fields = wire.Fields{Rest: body}
 	switch {
 	case kind == 'X':
 		return io.EOF
@@ -144,7 +146,7 @@ func (s *session) handle(kind byte, body []byte) error {
 		}
 		return s.Out.Flush()
 	case kind == 'Q' || kind == 'F':
-		if err := s.query(kind, &f); err != nil && s.fail(err) {
+		if err := s.query(kind, &s.fields); err != nil && s.fail(err) {
 			return s.Death()
 		}
 		return s.ready()
@@ -159,7 +161,7 @@ func (s *session) handle(kind byte, body []byte) error {
 	if s.Env.Timeouts.Transaction > 0 && kind != 'E' && kind != 'C' {
 		defer s.timeFrom(cmp.Or(s.Parsing, time.Now()))
 	}
-	if err := handler(s, &f); err != nil {
+	if err := handler(s, &s.fields); err != nil {
 		s.Parsing = time.Time{}
 		if s.skipping = true; s.fail(err) {
 			return s.Death()

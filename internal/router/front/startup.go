@@ -85,6 +85,9 @@ func (s *session) logIn(leave *func()) error {
 	if format, ok := params[order.Parameter]; ok {
 		return s.serveOrder(user, format)
 	}
+	if name, passed := s.storeAsked(params); name != "" {
+		return s.serveFeed(name, passed)
+	}
 	var seat int
 	if seat, *leave, err = s.takeSeat(role); err != nil {
 		return err
@@ -197,7 +200,7 @@ func (s *session) checkPassword(user string, role account) error {
 	if _, encrypted := s.client.(*tls.Conn); encrypted && s.binding.IsSupported() {
 		mechanisms, binding = []string{auth.BoundMechanism, auth.Mechanism}, s.binding
 	}
-	challenge := auth.NewChallenge(user, role.verifier, s.Token, binding)
+	challenge := auth.NewChallenge(user, role.verifier, s.Token(), binding)
 	refused := sqlstate.Errorf(sqlstate.InvalidPassword, "password authentication failed for user %q", user)
 	refused.Hint = "A router needs a role that can log in and has a " + auth.Mechanism + " password."
 

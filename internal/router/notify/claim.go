@@ -19,7 +19,7 @@ type claim struct{ process, number, as uint32 }
 // Claim has what a store's process commits from now on come from another id, until release. It waits for the store, and release does not.
 func (h *Hub) Claim(s *store.Store, process, as uint32) (release func()) {
 	number := h.lastClaim.Add(1)
-	send := func(c claim) { h.claims[s.Index].Do(c, func(all []claim) { h.announce(s, all) }) }
+	send := func(c claim) { h.claims.Of(s).Do(c, func(all []claim) { h.announce(s, all) }) }
 	send(claim{process, number, as})
 	return func() { go send(claim{process, number, 0}) }
 }

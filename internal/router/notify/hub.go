@@ -31,7 +31,7 @@ type Hub struct {
 
 	news, flushed chan struct{} // wake merge
 
-	claims    []combine.Queue[claim] // by store
+	claims    store.ByStore[combine.Queue[claim]]
 	lastClaim atomic.Uint32
 
 	mu        sync.Mutex
@@ -55,14 +55,12 @@ type feed struct {
 
 // NewHub returns a hub with no listeners.
 func NewHub(stores *store.Set) *Hub {
-	claims := make([]combine.Queue[claim], len(stores.All()))
-	for i := range claims {
-		claims[i].Width = 1
-	}
-	return &Hub{
-		stores: stores, claims: claims, news: make(chan struct{}, 1), flushed: make(chan struct{}, 1),
+	h := &Hub{
+		stores: stores, news: make(chan struct{}, 1), flushed: make(chan struct{}, 1),
 		listeners: map[string]map[Listener]bool{}, feeds: map[*store.Store]*feed{}, spare: map[*store.Store]bool{},
 	}
+	h.claims.Init = func(_ *store.Store, q *combine.Queue[claim]) { q.Width = 1 }
+	return h
 }
 
 // sparePatience is how long Listen waits for a connection to a store that is not in use.
@@ -80,9 +78,7 @@ func (h *Hub) Listen(ctx context.Context, channel string, l Listener) error {
 	h.start.Do(func() {
 		go h.merge(h.stores.Context())
 		go h.watchSpares(h.stores.Context())
-		for _, s := range h.stores.All() {
-			go h.follow(h.stores.Context(), s)
-		}
+		go h.stores.Each(h.stores.Context(), h.follow)
 	})
 	began := time.Now()
 	for pause := 200 * time.Microsecond; !h.admit(channel, l, time.Since(began) < sparePatience); pause = min(2*pause, 50*time.Millisecond) {
@@ -167,14 +163,17 @@ func (h *Hub) watchSpares(ctx context.Context) {
 // isSeeded asks the first store's roll about a store that has not answered yet.
 func (h *Hub) isSeeded(s *store.Store) bool {
 	if g := s.Last(); g != nil && g.State.Seeded {
-		return true
+		return !s.HasLeft()
 	}
 	first := h.stores.First().Last()
-	return first == nil || first.State.Roll[s.Name].Seeded
+	return first == nil || first.State.Roll[s.Name].Seeded && !s.HasLeft()
 }
 
 func (h *Hub) follow(ctx context.Context, s *store.Store) {
-	for {
+	h.mu.Lock()
+	h.spare[s] = true // if it has just joined, no listener has waited for it
+	h.mu.Unlock()
+	for ctx.Err() == nil {
 		g, err := s.Await(ctx)
 		if err != nil {
 			return

@@ -2,15 +2,15 @@ package reply
 
 // A proviso is what an answer depends on, and only its statement's end can settle.
 type proviso struct {
-	holds func(unsent int) (bool, error)
+	holds func() (bool, error)
 	from  Mark
 	void  error
 }
 
-// Provided runs a statement whose answer is sent only as far as holds vouches for it. That is asked before each flush, with the
-// size of what is unsent. If it says no, the answer gathers. If it fails, the rest is dropped, and its error is the statement's.
+// Provided runs a statement whose answer is sent only as far as holds vouches for it. That is asked before each flush.
+// If it says no, the answer gathers. If it fails, the rest is dropped, and its error is the statement's.
 // The statement says by stands whether the unsent part is to be kept.
-func (o *Output) Provided(holds func(unsent int) (bool, error), statement func() (stands bool, err error)) error {
+func (o *Output) Provided(holds func() (bool, error), statement func() (stands bool, err error)) error {
 	o.provisos = append(o.provisos, proviso{holds: holds, from: o.Mark()})
 	stands, err := statement()
 	last := len(o.provisos) - 1
@@ -29,7 +29,12 @@ func (o *Output) provisosHold() bool {
 	for i := range o.provisos {
 		p, holds := &o.provisos[i], false
 		if p.void == nil {
-			holds, p.void = p.holds(len(o.Buffer))
+			holds, p.void = p.holds()
+		}
+		if p.void == nil && !holds && len(o.Buffer) >= spoolAt {
+			if p.void = o.spool.add(o.Buffer); p.void == nil {
+				o.Buffer = o.Buffer[:0]
+			}
 		}
 		if p.void != nil {
 			o.dropSince(p.from)
@@ -44,9 +49,8 @@ func (o *Output) provisosHold() bool {
 
 // dropSince takes back what follows a mark, and has not been sent.
 func (o *Output) dropSince(m Mark) {
-	if o.Unsent(m) {
-		o.Retract(m)
-	} else {
-		o.Buffer = o.Buffer[:0]
+	if !o.Unsent(m) {
+		m = Mark{0, o.flushes}
 	}
+	o.Retract(m)
 }

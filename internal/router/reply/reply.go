@@ -24,6 +24,7 @@ type Output struct {
 	Safe     func() bool // is set while the answer may show ids; it waits until they would survive a failover, or says that they will not
 
 	flushes  int
+	spool    spool // comes ahead of Buffer
 	provisos []proviso
 }
 
@@ -31,25 +32,26 @@ type Output struct {
 type Mark struct{ at, flushes int }
 
 // Mark returns the place of the next message.
-func (o *Output) Mark() Mark { return Mark{len(o.Buffer), o.flushes} }
+func (o *Output) Mark() Mark { return Mark{o.spool.size + len(o.Buffer), o.flushes} }
 
 // Unsent says whether the client has been sent nothing since the mark was made.
 func (o *Output) Unsent(m Mark) bool { return m.flushes == o.flushes }
 
 // Retract takes back all that follows the mark, and says whether it could.
 func (o *Output) Retract(m Mark) bool {
-	if !o.Unsent(m) || m.at > len(o.Buffer) {
+	if !o.Unsent(m) || m.at > o.Mark().at {
 		return false
 	}
-	o.Buffer = o.Buffer[:m.at]
+	o.spool.cut(min(m.at, o.spool.size))
+	o.Buffer = o.Buffer[:m.at-o.spool.size]
 	return true
 }
 
-// RetractRows is Retract for a statement that has failed, whose notices and description stay.
+// RetractRows is Retract for a statement that has failed, whose notices and description stay unless they have been spooled.
 func (o *Output) RetractRows(m Mark) {
-	if o.Unsent(m) && m.at <= len(o.Buffer) {
-		answer := slices.Clone(o.Buffer[m.at:])
-		o.Buffer = o.Buffer[:m.at]
+	if o.Unsent(m) && m.at <= o.Mark().at {
+		answer := slices.Clone(o.Buffer[max(m.at-o.spool.size, 0):])
+		o.Retract(m)
 		o.AppendNotices(answer)
 	}
 }
@@ -68,14 +70,14 @@ func (o *Output) AppendNotices(answer wire.Buffer) {
 
 // Insert fills a hole. The caller must shift each mark that it has made since that one.
 func (o *Output) Insert(hole Mark, messages wire.Buffer) {
-	o.Buffer = slices.Insert(o.Buffer, hole.at, messages...)
+	o.Buffer = slices.Insert(o.Buffer, hole.at-o.spool.size, messages...)
 }
 
 // Shift keeps a mark in its place after messages have been inserted ahead of it.
 func (m *Mark) Shift(inserted wire.Buffer) { m.at += len(inserted) }
 
 // Empty says whether there is nothing to send.
-func (o *Output) Empty() bool { return len(o.Buffer) == 0 }
+func (o *Output) Empty() bool { return o.Mark().at == 0 }
 
 // FlushIfFull is Flush once FlushAt bytes have gathered.
 func (o *Output) FlushIfFull() error {
@@ -96,7 +98,10 @@ func (o *Output) Flush() error {
 // Send sends it in any case, for a message that the client must answer.
 func (o *Output) Send() error {
 	o.flushes++
-	_, err := o.To.Write(o.Buffer)
+	err := o.spool.send(o.To)
+	if err == nil {
+		_, err = o.To.Write(o.Buffer)
+	}
 	if o.Buffer = o.Buffer[:0]; cap(o.Buffer) > 2*FlushAt {
 		o.Buffer = nil
 	}

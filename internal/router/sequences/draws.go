@@ -43,8 +43,12 @@ type Tracker struct {
 	sequenceValues
 	draws       []draw           // of its transaction
 	opened      []draw           // those of them that may have left a cursor, which draws as it is read
+	overtaken   []draw           // that were given up for a deferred draw, and whose currval their connections still have
 	lastDrew    *txn.Participant // of the last of them
 	drewOutside bool             // a deferred insert of its transaction has, on no connection of its own
+	drewSince   bool             // a statement has run since, that may have drawn
+
+	caughtUp bool // with its user's habit of asking
 
 	conns    state.ByStore[connSequences]
 	unkept   unkept
@@ -78,11 +82,14 @@ func New(s *state.Session, all *Shared, evaluate func(*state.Request, string) ([
 }
 
 // Dropped implements state.Part.
-func (seq *Tracker) Dropped(p *txn.Participant) { seq.conns.Forget(p) }
+func (seq *Tracker) Dropped(p *txn.Participant) {
+	seq.conns.Forget(p)
+	seq.overtaken = nil
+}
 
 // Discard is DISCARD SEQUENCES.
 func (seq *Tracker) Discard() {
-	seq.draws = nil
+	seq.draws, seq.overtaken = nil, nil
 	seq.Forget()
 	for _, p := range seq.Tx.Participants() {
 		seq.conns.Of(p).ownsSequences = false
@@ -138,6 +145,7 @@ func (seq *Tracker) QueueSequenceReset(p *txn.Participant, r *state.Request) {
 		if seq.conns.Of(p).ownsSequences && slices.ContainsFunc(seq.draws, func(d draw) bool { return d.at == p }) {
 			seq.MissPending()
 		}
+		seq.overtaken = slices.DeleteFunc(seq.overtaken, func(d draw) bool { return d.at == p })
 		if seq.conns.Of(p).noted = seq.keepsCache(p, r); seq.conns.Of(p).noted {
 			p.Conn().QueueSilent(new(aboutSequences(`SELECT cleave.note_drawn($1, $2)`, r.Plan)))
 		} else {
@@ -191,6 +199,14 @@ func (seq *Tracker) keepsCache(p *txn.Participant, r *state.Request) bool {
 	return asks != asksStore
 }
 
+// CachedAfter returns when a connection may have begun to cache ids, if the session is to be given those.
+func (seq *Tracker) CachedAfter() time.Time {
+	if seq.set {
+		return time.Now()
+	}
+	return seq.since.Add(1) // which is never zero
+}
+
 func (seq *Tracker) drawsCached(plan *analyze.Plan) bool {
 	cached := func(rel *catalog.Relation) bool { return rel.Cached }
 	return slices.ContainsFunc(plan.Sequences, cached) || plan.Opaque && slices.ContainsFunc(seq.Tx.View.Catalog.Relations, cached)
@@ -208,7 +224,7 @@ func (seq *Tracker) NoteDraw(p *txn.Participant, plan *analyze.Plan) {
 	}
 	d := draw{p, plan, slices.ContainsFunc(seq.draws, func(other draw) bool { return other.at == p && (other.doubtful || seq.lastDrew != p) })}
 	seq.draws = append(slices.DeleteFunc(seq.draws, func(other draw) bool { return other.at == p && other.plan == plan }), d)
-	seq.lastDrew = p
+	seq.lastDrew, seq.drewSince = p, true
 }
 
 // AsksForSequences says whether the session's user has been seen to call currval or lastval.
@@ -220,7 +236,16 @@ func (seq *Tracker) AsksForSequences() bool {
 // ReadsBackAtOnce says whether a statement's pipeline should end with DrawnQuery.
 func (seq *Tracker) ReadsBackAtOnce(r *state.Request) bool {
 	return Draws(r.Plan) && r.Kind != analyze.CopyIn && !r.NoTransaction &&
-		(seq.conns.Of(r.RanAt).noted || r.Alone && !strings.Contains(strings.ToLower(r.Shape), "returning") || seq.AsksForSequences())
+		(seq.conns.Of(r.RanAt).noted || r.Alone && !strings.Contains(strings.ToLower(r.Shape), "returning") || seq.AsksForSequences() && (seq.caughtUp || len(seq.draws) < 2))
+}
+
+// CatchUp comes before a statement. Another session may have shown meanwhile that the user asks, and the next draw would then be read back in place of earlier ones.
+func (seq *Tracker) CatchUp(plan *analyze.Plan) error {
+	if seq.caughtUp || !Draws(plan) || !seq.AsksForSequences() {
+		return nil
+	}
+	seq.caughtUp = true
+	return seq.ReadBackDraws()
 }
 
 // DrawnQuery reads back what a statement has drawn.
@@ -290,8 +315,8 @@ func (v *sequenceValues) Forget() { *v = sequenceValues{since: time.Now()} }
 
 // End gives up on the values that have not been read back.
 func (seq *Tracker) End(bool) {
-	clear(seq.conns)
-	seq.unkept = unkept{}
+	seq.conns.Clear()
+	seq.unkept, seq.overtaken = unkept{}, nil
 	for _, trigger := range seq.late {
 		seq.Miss(trigger)
 	}
@@ -311,6 +336,7 @@ func (seq *Tracker) MissPending() {
 
 // Miss gives up on the values that a statement may draw, so that asking for them is an error.
 func (seq *Tracker) Miss(plan *analyze.Plan) {
+	seq.overtaken = nil
 	v := &seq.sequenceValues
 	if drawsUnseen(plan) {
 		for key := range v.values {
@@ -326,6 +352,18 @@ func (seq *Tracker) Miss(plan *analyze.Plan) {
 
 // ReadBackDraws asks the participants for all that they have drawn.
 func (seq *Tracker) ReadBackDraws() error {
+	for ; len(seq.overtaken) > 0; seq.overtaken = seq.overtaken[1:] {
+		d := seq.overtaken[0]
+		results, err := seq.Tx.Exec(d.at, DrawnQuery(d.plan))
+		if err != nil {
+			return err
+		}
+		for _, row := range results[0].Rows {
+			if len(row[0]) > 0 { // and not lastval
+				seq.put(seq.sequenceKey(d.plan, string(row[0])), string(row[1]))
+			}
+		}
+	}
 	for ; len(seq.draws) > 0; seq.draws = seq.draws[1:] {
 		d := seq.draws[0]
 		if d.at == nil || !seq.conns.Of(d.at).ownsSequences {
@@ -369,13 +407,39 @@ func (seq *Tracker) StoreMayAsk(drawn []*catalog.Relation) bool {
 // NoteDeferredDraw keeps what currval and lastval are to give. An empty value is one that the router does not know.
 // What the participants remember is older, so they forget it.
 func (seq *Tracker) NoteDeferredDraw(sequence *catalog.Relation, value string) {
+	kept := seq.overtaken
+	if slices.ContainsFunc(seq.draws, func(d draw) bool { return d.at == nil || drawsUnseen(d.plan) || !seq.conns.Of(d.at).ownsSequences }) {
+		kept = nil
+	} else {
+		kept = append(kept, seq.draws...)
+	}
 	seq.MissPending()
+	seq.overtaken = slices.DeleteFunc(kept, func(d draw) bool {
+		return slices.ContainsFunc(d.plan.Sequences, func(drawn *catalog.Relation) bool { return drawn.OID == sequence.OID })
+	})
 	for _, p := range seq.Tx.Participants() {
 		seq.conns.Of(p).ownsSequences = false
 	}
-	seq.drewOutside = true
+	seq.drewOutside, seq.drewSince = true, false
 	v := &seq.sequenceValues
 	v.put(keyOf(sequence), value)
 	v.put(lastValue, value)
 	v.last, v.role, v.schema, seq.lastDrew = keyOf(sequence), "", 0, nil
+}
+
+// FollowLateDraw goes ahead of a deferred insert that runs after all, and only then draws its ids. Unless it insists,
+// those stay missed rather than that others are. Overtaken says that lastval is not to be one of them.
+func (seq *Tracker) FollowLateDraw(p *txn.Participant, r *state.Request, insists, overtaken bool) error {
+	if !insists && slices.ContainsFunc(seq.overtaken, func(d draw) bool { return d.at == p }) {
+		return nil
+	}
+	if err := seq.Tx.Open(p); err != nil {
+		return err
+	}
+	since := seq.drewSince
+	if seq.QueueSequenceReset(p, r); since || overtaken {
+		seq.DoubtOrder()
+	}
+	seq.drewSince = since
+	return nil
 }

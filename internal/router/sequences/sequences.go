@@ -252,7 +252,11 @@ func (seq *Tracker) sequenceValue(r *state.Request, call *pg.FuncCall, drawn *an
 	if _, known := seq.values[oid]; !known {
 		oid = name
 	}
-	return seq.get(oid, "currval of sequence "+name)
+	value, err := seq.get(oid, "currval of sequence "+name)
+	if err == nil && analyze.Find[*pg.ParamRef](call) != nil { // which may have its type from nothing else
+		value = fmt.Sprintf("CASE WHEN (%s)::pg_catalog.regclass IS NOT NULL THEN %s END", argument, value)
+	}
+	return value, err
 }
 
 func (seq *Tracker) lastval(r *state.Request, drawn *analyze.Plan) (string, error) {

@@ -61,7 +61,12 @@ func (k *Keeper) readEnv(conn *pool.Conn, first ...wire.Query) (*state.Env, []wi
 	if err != nil {
 		return nil, nil, err
 	}
-	n := len(first)
+	return splitEnv(conn, results)
+}
+
+// splitEnv takes results that end with those of optionsQuery and envQuery, and returns the others.
+func splitEnv(conn *pool.Conn, results []wire.Result) (*state.Env, []wire.Result, error) {
+	n := len(results) - 2
 	e, err := makeEnv(conn, results[n+1:], readOptions(results[n]))
 	return e, results[:n], err
 }

@@ -54,6 +54,9 @@ func mayReset(names []string, setting string) bool {
 }
 
 func (k *Keeper) optionsAmong(names []string) (options []string) {
+	if len(names) == 0 {
+		return nil
+	}
 	for _, option := range k.Options {
 		if mayReset(names, option) && mayStartWith(option) || option == synchronousCommit && slices.Contains(names, option) { // see RefuseWeakReset
 			options = append(options, option)

@@ -40,9 +40,13 @@ func (k *Keeper) takeResidue(p *txn.Participant, results []wire.Result) {
 
 // forgetDeallocated comes before and after a statement, whose dynamic SQL may drop the router's prepared statements.
 func forgetDeallocated(p *txn.Participant, r *state.Request) {
-	if r.State.Deallocates || r.State.FreeSQL && state.Mentions(r, deallocation) {
+	if deallocates(r) {
 		p.Conn().ForgetPrepared()
 	}
+}
+
+func deallocates(r *state.Request) bool {
+	return r.State.Deallocates || r.State.FreeSQL && state.Mentions(r, deallocation)
 }
 
 var deallocation = regexp.MustCompile(`(?i)\bdeallocate\b`)

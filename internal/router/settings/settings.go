@@ -70,7 +70,7 @@ func (k *Keeper) End(committed bool) {
 	if committed && k.Tx.SettingsLast {
 		k.named = k.namedBySet(false)
 	}
-	clear(k.changed)
+	k.changed.Clear()
 }
 
 // Discard is DISCARD ALL.
@@ -81,14 +81,17 @@ func (k *Keeper) Discard() error {
 
 // changes says which settings a participant may have changed.
 type changes struct {
-	names    []string
-	wasReset map[string]string // what RESET made of start-up values, which a commit then shows as set
-	unknown  bool              // any built-in one too
-	unread   bool              // its last such statement has failed, so nobody knows which of the names it defined
-	opaque   bool              // it has run code that could leave anything on the connection
-	obscure  bool              // a name may have escaped the router
-	resets   bool              // its code may have run RESET
-	spoilt   bool              // the connection has something that no other session may find
+	names          []string
+	wasReset       map[string]string // what RESET made of start-up values, which a commit then shows as set
+	unknown        bool              // any built-in one too
+	unread         bool              // its last such statement has failed, so nobody knows which of the names it defined
+	opaque         bool              // it has run code that could leave anything on the connection
+	obscure        bool              // a name may have escaped the router
+	resets         bool              // its code may have run RESET
+	learnt, lasted txn.Questions     // behind its last statement, and behind its commit
+	wiping         bool              // the connection is reset behind those
+	wroteNothing   bool              // in the one statement of its transaction
+	spoilt         bool              // the connection has something that no other session may find
 }
 
 // IsPrivateSetting says whether a setting is cleave's own, which no client may use.
@@ -225,13 +228,13 @@ func (k *Keeper) LogLocalSettings(r *state.Request) error {
 // statement's other leftovers in the same pipeline, and hands their row to take.
 func (k *Keeper) LearnSettings(r *state.Request, leftovers wire.Query, take func(row [][]byte) error) error {
 	tx, p := &k.Tx, r.RanAt
-	p.ForgetEpochs()
 	forgetDeallocated(p, r)
-	results, err := k.Tx.Exec(p, k.settingsQuery(p), leftovers, state.ReadOnlyQuery, k.envQuery())
+	results, err := k.Tx.ExecForeseen(p, k.changed.Of(p).learnt, k.learningQueries(r, leftovers)...)
 	if err != nil {
 		return err
 	}
-	found, restored := k.settingsIn(p, results[0])
+	k.changed.Of(p).wroteNothing = k.endsAtOnce(r) && !state.IsTrue(results[2].Rows[0][1])
+	found, restored := k.settingsIn(p, results[0], !k.changed.Of(p).wroteNothing)
 	for name := range found {
 		if k.Define(name); r.State.ComputesSetting {
 			k.changed.Of(p).note(name)
@@ -256,12 +259,13 @@ func (k *Keeper) LearnSettings(r *state.Request, leftovers wire.Query, take func
 }
 
 // settingsQuery reads the settings that the session had, or that the participant may have changed, and whether each was set.
-func (k *Keeper) settingsQuery(p *txn.Participant) wire.Query {
-	names := slices.Concat(k.changed.Of(p).names, slices.Collect(maps.Keys(k.Settings.Values())), RoleSettings)
+// It searches all of PostgreSQL's, which takes half a millisecond, only on a condition.
+func (k *Keeper) settingsQuery(p *txn.Participant, condition string) wire.Query {
+	names := slices.Concat(k.changed.Of(p).names, slices.Sorted(maps.Keys(k.Settings.Values())), RoleSettings)
 	sql := `SELECT pg_catalog.unnest(pg_catalog.string_to_array(pg_catalog.concat_ws(',', $1::text, nullif(pg_catalog.current_setting('cleave.named', true), '')), ',')) AS name,
 		false AS own`
 	if k.changed.Of(p).unknown {
-		sql += ` UNION SELECT lower(name), true FROM pg_catalog.pg_settings WHERE source = 'session' AND name NOT LIKE 'transaction\_%'
+		sql += ` UNION SELECT lower(name), true FROM pg_catalog.pg_settings WHERE ` + condition + ` AND source = 'session' AND name NOT LIKE 'transaction\_%'
 			AND (name, setting) <> ('log_parameter_max_length', '0')` // pool.HideParameters set that, and the role may not
 	}
 	return wire.Text(`SELECT name, value, pg_catalog.bool_or(own) FROM (`+sql+`) n, pg_catalog.current_setting(name, true) value
@@ -270,14 +274,14 @@ func (k *Keeper) settingsQuery(p *txn.Participant) wire.Query {
 
 // settingsIn takes the result of settingsQuery, without the settings that only another session has defined. A connection
 // does not know the session's start-up values, so those are restored where code has run RESET.
-func (k *Keeper) settingsIn(p *txn.Participant, r wire.Result) (values, restored map[string]string) {
+func (k *Keeper) settingsIn(p *txn.Participant, r wire.Result, searched bool) (values, restored map[string]string) {
 	values, restored = map[string]string{}, map[string]string{}
 	for _, row := range r.Rows {
 		name, value := string(row[0]), string(row[1])
 		if isOwnSetting(name) || value == "" && !k.Settings.Has(name) && p.Conn().Knows(name) {
 			continue
 		}
-		if start, ok := k.Startup[name]; ok && start != value && k.changed.Of(p).unknown && k.wasReset(p, name, value, state.IsTrue(row[2])) {
+		if start, ok := k.Startup[name]; ok && start != value && searched && k.changed.Of(p).unknown && k.wasReset(p, name, value, state.IsTrue(row[2])) {
 			value, restored[name] = start, start
 		}
 		values[name] = value
@@ -312,20 +316,19 @@ func (k *Keeper) KeepSettings(hangUp func() error) {
 	after, lasting, sources := k.Settings.Values(), map[*txn.Participant]map[string]string{}, 0
 	var last *txn.Participant
 	for _, p := range k.Tx.Participants() {
-		// Code that runs inside COMMIT, such as a deferred trigger, has the last word on synchronous_commit.
-		if p.Begun() && p.Writer && k.changed.Of(p).unknown && k.Tx.AwaitStandbys(p) != nil {
+		if k.changed.Of(p).lasted.Answers() == nil && k.mayWeakenCommit(p) && k.Tx.AwaitStandbys(p) != nil {
 			_ = hangUp() // which tells the client that the outcome is unknown
 		}
 		k.custom.obscure = k.custom.obscure || k.changed.Of(p).obscure
 		if p.Conn() == nil || k.changed.Of(p).names == nil && !k.changed.Of(p).unknown {
 			continue
 		}
-		read, results, err := k.readEnv(p.Conn(), append([]wire.Query{k.settingsQuery(p)}, k.residueQueries(p)...)...)
+		read, results, err := k.readLasting(p)
 		if err != nil {
 			k.Doomed = state.ErrSessionLost(p.Store)
 			return
 		}
-		found, restored := k.settingsIn(p, results[0])
+		found, restored := k.settingsIn(p, results[0], true)
 		lasting[p] = found
 		k.takeResidue(p, results[1:])
 		k.changed.Of(p).unread = false
@@ -336,7 +339,8 @@ func (k *Keeper) KeepSettings(hangUp func() error) {
 		k.noteLasting(p, lasting[p], after)
 	}
 	k.identifyRoles(after)
-	if k.Settings = pool.NewSettings(after); sources > 1 { // no connection has all the changes
+	before := k.Settings
+	if k.Settings = pool.NewSettings(after); sources > 1 || sources == 1 && k.changed.Of(last).wiping && k.Settings.Key() != before.Key() { // no connection has all the changes
 		if merged, err := k.envOn(last.Conn()); err != nil {
 			k.Doomed = state.ErrSessionLost(last.Store)
 		} else {
@@ -377,7 +381,7 @@ func (k *Keeper) noteLasting(p *txn.Participant, found, after map[string]string)
 
 // Settle notes on a participant's connection what the transaction has done to its settings, before it goes back.
 func (k *Keeper) Settle(p *txn.Participant) {
-	if k.Tx.SettingsLast {
+	if k.Tx.SettingsLast && !p.Wiped {
 		p.Conn().Unsettle()
 	}
 	k.noteCustom(p)

@@ -15,8 +15,6 @@ import (
 // guard, which a failover keeps, and no statement that takes an advisory lock is answered while there is a guard.
 
 var (
-	// ReadOnlyQuery asks for the transaction's mode.
-	ReadOnlyQuery    = wire.Query{SQL: `SHOW transaction_read_only`}
 	guardQuery       = wire.Query{SQL: `SELECT cleave.guard_locks()`}
 	awaitGuardsQuery = wire.Query{SQL: `SELECT cleave.await_guards()`}
 )

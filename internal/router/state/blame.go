@@ -55,6 +55,9 @@ func (s *Session) CountError(cause error, told *pgconn.PgError) {
 	s.Failures.Add(f)
 }
 
+// IsOwnError is causedByCleave for an error that the client has yet to be told.
+func (s *Session) IsOwnError(err error) bool { return causedByCleave(err, s.Tx.Explain(err)) }
+
 // causedByCleave says whether one PostgreSQL would have spared the client this error. Cleave also raises errors in
 // PostgreSQL's stead, such as a foreign key's violation, a deadlock or a timeout, and those are the application's.
 func causedByCleave(cause error, told *pgconn.PgError) bool {

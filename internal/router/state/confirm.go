@@ -7,9 +7,9 @@ import (
 // Confirming runs a statement, or a read of a cursor, which fails if a flip has overtaken one of its runs. The client is sent
 // nothing that it has read since.
 func (s *Session) Confirming(runs []txn.Run, statement func() (string, error)) (tag string, err error) {
-	holds := func(unsent int) (bool, error) {
+	holds := func() (bool, error) {
 		for i := range runs {
-			if ok, err := s.Tx.ConfirmSoFar(&runs[i], unsent); !ok {
+			if ok, err := s.Tx.ConfirmSoFar(&runs[i]); !ok {
 				return false, err
 			}
 		}

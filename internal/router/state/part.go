@@ -13,13 +13,44 @@ type Part interface {
 }
 
 // ByStore is what a part knows of each of a transaction's participants.
-type ByStore[T any] []T
+type ByStore[T any] struct {
+	first []T  // by Index
+	later []*T // of the stores that have joined since the session began
+}
 
 // NewByStore has room for every store.
-func NewByStore[T any](s *Session) ByStore[T] { return make(ByStore[T], len(s.Stores.All())) }
+func NewByStore[T any](s *Session) ByStore[T] {
+	return ByStore[T]{first: make([]T, len(s.Stores.All()))}
+}
 
 // Of returns a participant's entry.
-func (b ByStore[T]) Of(p *txn.Participant) *T { return &b[p.Store.Index] }
+func (b *ByStore[T]) Of(p *txn.Participant) *T {
+	i := p.Store.Index
+	if i < len(b.first) {
+		return &b.first[i]
+	}
+	for i -= len(b.first); i >= len(b.later); {
+		b.later = append(b.later, new(T))
+	}
+	return b.later[i]
+}
 
 // Forget clears it.
-func (b ByStore[T]) Forget(p *txn.Participant) { clear(b[p.Store.Index:][:1]) }
+func (b *ByStore[T]) Forget(p *txn.Participant) { *b.Of(p) = *new(T) }
+
+// All returns a copy of every entry.
+func (b *ByStore[T]) All() []T {
+	all := append([]T(nil), b.first...)
+	for _, entry := range b.later {
+		all = append(all, *entry)
+	}
+	return all
+}
+
+// Clear clears them.
+func (b *ByStore[T]) Clear() {
+	clear(b.first)
+	for _, entry := range b.later {
+		*entry = *new(T)
+	}
+}

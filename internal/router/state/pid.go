@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"strings"
 
 	pg "github.com/pganalyze/pg_query_go/v6"
@@ -64,14 +65,15 @@ func (s *Session) SupplyPID(r *Request) error {
 	}
 	if s.CanTellBuiltIns(r) {
 		r.Alone = false
-		s.Tx.tell(wire.Text(`SELECT cleave.set_process_id($1, $2)`, s.Token, fmt.Sprint(conn.PID)))
+		s.Tx.tell(wire.Text(`SELECT cleave.set_process_id($1, $2)`, s.Token(), fmt.Sprint(conn.PID)))
 	}
-	if !r.BackendPID || r.SystemCatalog || r.Kind < analyze.Select || r.Kind > analyze.Merge {
+	if !r.BackendPID || r.Kind < analyze.Select || r.Kind > analyze.Merge {
 		return nil
 	}
 	return s.RewriteTree(r, func(tree *pg.Node) (bool, error) {
+		own := analyze.SelfLookups(tree)
 		return analyze.ReplaceCalls(tree, func(n *pg.Node) (name, sql string) {
-			if _, name = analyze.SplitName(n.GetFuncCall().GetFuncname()); name != "pg_backend_pid" {
+			if _, name = analyze.SplitName(n.GetFuncCall().GetFuncname()); name != "pg_backend_pid" || slices.Contains(own, n) {
 				return "", ""
 			}
 			return name, fmt.Sprintf("'%d'::pg_catalog.int4", conn.PID)

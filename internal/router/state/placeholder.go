@@ -65,10 +65,10 @@ func (s *Session) ownsSequence(at *store.Store, name string) bool {
 
 // CountUses goes ahead of a statement that may use what it does not name.
 func (s *Session) CountUses(locks bool) wire.Query {
-	return wire.Text(`SELECT cleave.count_uses($1, $2)`, s.Token, strconv.FormatBool(locks))
+	return wire.Text(`SELECT cleave.count_uses($1, $2)`, s.Token(), strconv.FormatBool(locks))
 }
 
 // ConfirmUses follows it, and fails if it has used what is another store's.
 func (s *Session) ConfirmUses() wire.Query {
-	return wire.Text(`SELECT cleave.confirm_uses($1)`, s.Token)
+	return wire.Text(`SELECT cleave.confirm_uses($1)`, s.Token())
 }

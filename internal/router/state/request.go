@@ -26,13 +26,16 @@ type Request struct {
 	Rewritten  bool   // its query is no longer the client's text
 	Decoys     Decoys
 
+	Notification string // the NOTIFY that the router holds in place of its own
+
 	// These are set by running it.
 	Probe                 *join.Probe // goes ahead of it
 	ShowsNoDraws          bool        // its rows can have nothing that its transaction has drawn and its client does not know
 	DrawsKept             bool        // what it has drawn would survive a failover
 	ProbeHolds            bool
 	Listing               *Listing // goes ahead of it too
-	ChecksKeys            bool     // it has run, and its keys are being checked
+	Early                 *Early
+	ChecksKeys            bool // it has run, and its keys are being checked
 	Join                  JoinTries
 	Convoy                Followers
 	RanAt                 *txn.Participant
@@ -92,6 +95,7 @@ const SentTag = "\x00sent"
 type JoinTries struct {
 	Failure   error // of a fetch's filter
 	Unsteady  int   // changes to its policies' tables
+	Parties   int   // whose hosts have failed it
 	MissedCut bool  // its snapshots were gone before it had its connections
 }
 

@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"cleave/internal/pg/sqlstate"
+	"cleave/internal/router/strategy"
 	"cleave/internal/router/txn"
 	"cleave/internal/sql/analyze"
 	"cleave/internal/sql/catalog"
@@ -12,6 +13,14 @@ import (
 
 // Route appends the stores that a statement needs to homes, those that it writes first. There is at least one.
 func (s *Session) Route(plan *analyze.Plan, homes []*store.Store) ([]*store.Store, error) {
+	if s.Tx.Alone && len(s.Pinned) == 0 && strategy.PlainRead(plan) && !s.Tx.View.Place(plan.Reads[0].Group).Open {
+		at, err := s.Tx.LocateLoneRead(plan.Reads[0])
+		return append(homes, at), err
+	}
+	return s.route(plan, homes)
+}
+
+func (s *Session) route(plan *analyze.Plan, homes []*store.Store) ([]*store.Store, error) {
 	if s.Tx.Isolation == txn.RepeatableRead && s.Tx.Frozen == nil {
 		s.Tx.SurveyOwners() // its snapshot must take in every owner
 	}

@@ -18,6 +18,7 @@ import (
 	"cleave/internal/pg/auth"
 	"cleave/internal/pg/wire"
 	"cleave/internal/router/reply"
+	"cleave/internal/router/trial"
 	"cleave/internal/router/txn"
 	"cleave/internal/sql/analyze"
 	"cleave/internal/sql/catalog"
@@ -82,7 +83,7 @@ func (s *Session) CurrentCatalog() *catalog.Catalog {
 // CatalogInTransaction returns the schema as the transaction has changed it.
 func (s *Session) CatalogInTransaction() (*catalog.Catalog, error) {
 	if s.Tx.Analyzer == nil {
-		results, err := s.Tx.Exec(s.Tx.Participant(s.Stores.First()), wire.Text(catalog.LoadSQL, s.Token, s.Tx.View.Catalog.Stamps()))
+		results, err := s.Tx.Exec(s.Tx.Participant(s.Stores.First()), wire.Text(catalog.LoadSQL, s.Token(), s.Tx.View.Catalog.Stamps()))
 		if err != nil {
 			return nil, err
 		}
@@ -139,7 +140,9 @@ func (s *Session) NoRows(r *Request) {
 
 // RecordStatement tells `cleave check` of a statement that has succeeded, and of what kept it from being deferred.
 func (s *Session) RecordStatement(r *Request, obstacle string) {
-	s.Traffic.Statement(&s.Tx.Uses, s.Application(), r.Plan, s.pins.temporary)
+	if s.Traffic.Statement(&s.Tx.Uses, s.Application(), r.Plan, s.pins.temporary) {
+		s.Samples.Add(r.Plan, trial.Sample{Application: s.Application(), Query: r.Query, Login: s.Login, Role: s.Env.Role, Settings: s.Settings})
+	}
 	if !r.Alone && s.Tx.IsLate() {
 		s.Tx.Uses.Ran(r.Plan, obstacle)
 	}
@@ -147,12 +150,12 @@ func (s *Session) RecordStatement(r *Request, obstacle string) {
 
 // Broadcasting tells a store that the transaction's next statements run on every store that they concern.
 func (s *Session) Broadcasting() wire.Query {
-	return wire.Text(`SELECT cleave.broadcast($1, true)`, s.Token)
+	return wire.Text(`SELECT cleave.broadcast($1, true)`, s.Token())
 }
 
 // NoteRoles follows a change to roles, and has every router look their names up again if need be.
 func (s *Session) NoteRoles() wire.Query {
-	return wire.Text(`SELECT cleave.note_roles($1)`, s.Token)
+	return wire.Text(`SELECT cleave.note_roles($1)`, s.Token())
 }
 
 // IsTrue takes a boolean in text format.
@@ -187,6 +190,6 @@ func (s *Session) ForgetTransaction(committed bool) {
 	tx := &s.Tx
 	maps.DeleteFunc(s.Cursors, func(_ string, c Cursor) bool { return !c.Held || !committed && c.Declared.Equal(tx.Started) })
 	tx.Forget()
-	clear(tx.Notifies)
+	tx.Notifies.Clear()
 	tx.block = block{}
 }

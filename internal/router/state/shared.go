@@ -10,6 +10,7 @@ import (
 	"cleave/internal/move/traffic"
 	"cleave/internal/router/failures"
 	"cleave/internal/router/notify"
+	"cleave/internal/router/trial"
 	"cleave/internal/router/txn"
 	"cleave/internal/router/versions"
 	"cleave/internal/router/view"
@@ -21,7 +22,7 @@ import (
 type Shared struct {
 	Life         context.Context // ends when the router is closed
 	Cluster      *config.Cluster
-	Token        string
+	Token        func() string // it changes with the secret
 	Tracker      *view.Tracker
 	Stores       *store.Set
 	Pools        *pool.Pools
@@ -29,6 +30,7 @@ type Shared struct {
 	OIDs         *oidmap.Maps
 	Hub          *notify.Hub
 	Traffic      *traffic.Recorder
+	Samples      trial.Samples
 	Failures     failures.Log
 	Versions     versions.Claims
 
@@ -41,7 +43,7 @@ func NewShared(life context.Context, c *config.Cluster, name string) (*Shared, e
 	if err != nil {
 		return nil, err
 	}
-	r := &Shared{Life: life, Cluster: c, Token: c.Secret.Token(), Tracker: tracker, Stores: tracker.Stores}
+	r := &Shared{Life: life, Cluster: c, Token: c.Token, Tracker: tracker, Stores: tracker.Stores, Samples: trial.NewSamples()}
 	xact.UpgradeStores(r.Stores)
 	r.Pools, r.Hub, r.OIDs = r.NewPools(), notify.NewHub(r.Stores), oidmap.New(r.Stores)
 	r.Transactions = txn.NewCluster(life, r.Tracker, r.Pools, r.OIDs, r.Token)

@@ -45,6 +45,7 @@ type block struct {
 	gives []string // see GiveBodies
 
 	LastSavepoint int
+	SentHeld      bool              // a store has been sent notifications that the router held
 	Timed         bool              // it may have set transaction_timeout
 	CommitsWithin bool              // a procedure may have committed changes to settings
 	Deadline      time.Time         // when that runs out, if the router times it
@@ -76,6 +77,8 @@ type Logged struct {
 	Number       int           // of that savepoint
 	Env          *Env          // the session's, at that savepoint
 	Subscription *Subscription // in place of a query
+	Notification string        // likewise, a NOTIFY that the router holds
+	Notified     bool          // likewise: those have been sent
 	Locals       []string      // the settings that it gives values until the transaction ends, if it does no more
 	Value        *string       // of the one, if the router has answered it
 	Resets       bool          // it is part of a RESET

@@ -43,6 +43,16 @@ func PlainRead(p *analyze.Plan) bool {
 	return p != nil && p.Kind == analyze.Select && len(p.Reads) == 1 && len(p.Rereads) == 0 && p.Only(pipelinedRead) && !p.State.Any()
 }
 
+// PlainJoin says whether a statement that is a whole transaction reads tables, and needs nothing but their snapshots and a time.
+func PlainJoin(p *analyze.Plan) bool {
+	return p.Kind == analyze.Select && len(p.Rereads) == 0 && p.Only(pipelinedRead|analyze.TimeInText) && !p.State.Any() && !p.State.AsksServer && !p.State.AsksSetting
+}
+
+// SameForAll says whether such a read gives equal answers when it runs twice at one moment. No plan shows a view's built-in functions.
+func SameForAll(p *analyze.Plan) bool {
+	return !p.State.Volatile && !p.State.Calls && len(p.Stored) == 0
+}
+
 // PlainWrite says whether a statement writes one table, reads no other, and leaves nothing to the router but new children.
 func PlainWrite(p *analyze.Plan) bool {
 	if p == nil || p.Kind < analyze.Insert || p.Kind > analyze.Delete || len(p.Writes) != 1 || !p.Only(pipelinedWrite) {
@@ -80,4 +90,9 @@ func removesParents(change analyze.Change) bool {
 func HasDeferrableTrigger(rel *catalog.Relation) bool {
 	return slices.ContainsFunc(rel.Triggers, func(t *catalog.Trigger) bool { return t.Deferrable }) ||
 		slices.ContainsFunc(rel.Children, HasDeferrableTrigger)
+}
+
+// MayDeferTriggers is also true of a table whose triggers may differ between stores.
+func MayDeferTriggers(rel *catalog.Relation) bool {
+	return rel.Drift != nil || HasDeferrableTrigger(rel)
 }

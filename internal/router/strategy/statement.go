@@ -227,7 +227,7 @@ func (s *Statement) mayBeOptimistic() bool {
 }
 
 func (s *Statement) mayBeListed() bool {
-	return s.Kind == analyze.Select && s.mayPrecedeBarrier() && s.Only(optimistic) && len(txn.CrossedReads(s.Home.State, s.Plan)) > 0
+	return s.Kind == analyze.Select && s.Home.State != nil && len(txn.CrossedReads(s.Home.State, s.Plan)) > 0 && s.mayPrecedeBarrier() && s.Only(optimistic)
 }
 
 func (s *Statement) mayPrecedeBarrier() bool {

@@ -15,8 +15,9 @@ import (
 // that PostgreSQL takes in no block. Any other is committed by a step of its own (commit.go).
 
 const (
-	hasWritten = `pg_catalog.pg_current_xact_id_if_assigned() IS NOT NULL`
-	endReadSQL = `SELECT CASE WHEN ` + hasWritten + ` THEN cleave.refuse_write() ELSE cleave.note_overtaken($1) END WHERE ` + hasWritten + ` OR ` + schemaIsLater
+	// HasWritten is true in a transaction that has an id.
+	HasWritten = `pg_catalog.pg_current_xact_id_if_assigned() IS NOT NULL`
+	endReadSQL = `SELECT CASE WHEN ` + HasWritten + ` THEN cleave.refuse_write() ELSE cleave.note_overtaken($1) END WHERE ` + HasWritten + ` OR ` + schemaIsLater
 )
 
 // OpenAlone is Open for a pipeline that is a transaction by itself.
@@ -99,7 +100,7 @@ const commitSettingsSQL = `SELECT pg_catalog.current_setting('synchronous_commit
 func (tx *Tx) turnLogUp(own [][]byte) (up, down []wire.Query) {
 	turn := func(name, from, to string) {
 		const sql = `SELECT cleave.turn_log($1, $2, $3, $4)`
-		up, down = append(up, wire.Text(sql, tx.cluster.token, name, from, to)), append(down, wire.Text(sql, tx.cluster.token, name, to, from))
+		up, down = append(up, wire.Text(sql, tx.cluster.token(), name, from, to)), append(down, wire.Text(sql, tx.cluster.token(), name, to, from))
 	}
 	if level := string(own[0]); slices.Contains([]string{"error", "log", "fatal", "panic"}, level) {
 		turn("log_min_messages", level, "warning")

@@ -282,10 +282,18 @@ func (tx *Tx) ConfirmSnapshot(p *Participant, err error) error {
 	if !p.unwatched || err != nil || !p.begun {
 		return err
 	}
-	p.unwatched = false
-	g, err := p.Store.AwaitBriefly(tx.ctx)
-	if err == nil && xact.CrossedByName(g.State, store.AllTables) {
-		return ErrMarksChanged
-	}
+	tx.SnapshotHolds(p)
+	err, p.unwatched, p.outrun = p.outrun, false, nil
 	return err
+}
+
+// SnapshotHolds says whether ConfirmSnapshot would pass now. If not, it will fail.
+func (tx *Tx) SnapshotHolds(p *Participant) bool {
+	if p.unwatched && p.outrun == nil {
+		var g *store.Grant
+		if g, p.outrun = p.Store.AwaitBriefly(tx.ctx); p.outrun == nil && xact.CrossedByName(g.State, store.AllTables) {
+			p.outrun = ErrMarksChanged
+		}
+	}
+	return p.outrun == nil
 }

@@ -116,12 +116,12 @@ func (tx *Tx) CommitOne(p *Participant) error {
 		return err
 	}
 	if !p.Writer && !p.Drew {
-		return tx.sendCommit(p, tx.beforeCommit(p))
+		return tx.sendCommitAnd(p, tx.session.Committing, tx.beforeCommit(p))
 	}
 	last, r := tx.withReceipt(p)
 	tx.cancelOnlyIf(awaitsLock)
 	tx.watch(p.conn)
-	err := tx.sendCommit(p, last)
+	err := tx.sendCommitAnd(p, tx.session.Committing, last)
 	tx.unwatch(p.conn)
 	tx.cancelOnlyIf("")
 	if tx.noteCommitReply(p.Writer, err); err != nil && sqlstate.Of(err) == "" {
@@ -135,11 +135,11 @@ func (tx *Tx) CommitOne(p *Participant) error {
 // A draw from a sequence may rest on log records of a transaction that never waited for the standbys, and write nothing
 // itself. So its commit is made to write.
 func (tx *Tx) withReceipt(p *Participant) (wire.Query, receipt.Receipt) {
-	last := tx.beforeCommit(p)
+	last, drew := tx.beforeCommit(p), p.Drew || p.MayHaveDrawn() && !p.DrewNothing
 	if !p.Store.External && !p.conn.Pinned() {
-		return receipt.Issue(p.Store, last, p.MustDecide || p.Drew)
+		return receipt.Issue(p.Store, last, p.MustDecide || drew)
 	}
-	if p.Drew {
+	if drew {
 		last.SQL += ", " + strings.TrimPrefix(store.SyncSQL, "SELECT ")
 	}
 	return last, receipt.Receipt{}
@@ -168,6 +168,10 @@ func (tx *Tx) findOutcome(p *Participant, r receipt.Receipt, doubt error) error 
 
 // sendCommit runs queries and then COMMIT. No cancel request reaches them, unless the caller sees to that.
 func (tx *Tx) sendCommit(p *Participant, queries ...wire.Query) error {
+	return tx.sendCommitAnd(p, func(*Participant) {}, queries...)
+}
+
+func (tx *Tx) sendCommitAnd(p *Participant, queueMore func(*Participant), queries ...wire.Query) error {
 	if err := tx.load(p); err != nil {
 		return err
 	}
@@ -179,8 +183,13 @@ func (tx *Tx) sendCommit(p *Participant, queries ...wire.Query) error {
 		p.conn.QueueSilent(&queries[i])
 	}
 	p.conn.Queue(&commitQuery)
+	queueMore(p)
 	p.conn.QueueSync()
 	results, err := p.unload(p.conn.Receive(tx.notices, nil))
+	if err == nil && p.wipe != nil {
+		p.wipe()
+	}
+	p.wipe = nil
 	if err = xact.CheckCommit(results, 0, err); err != nil {
 		return err
 	}
@@ -209,15 +218,14 @@ func (tx *Tx) AwaitStandbys(p *Participant) error {
 
 // CommitAcross commits the voters in two phases. Updated lists the tables whose rows the transaction has updated by key, in
 // order. Decided is called as soon as the decider has let go of its rows.
-func (tx *Tx) CommitAcross(voters []*Participant, updated []string, decided func()) error {
+func (tx *Tx) CommitAcross(voters []*Participant, updated []string, decided func(decider *store.Store, committed bool)) error {
 	decider := chooseDecider(voters, updated)
 	prepared := slices.DeleteFunc(slices.Clone(voters), func(p *Participant) bool { return p == decider })
 	awaitReaders := func() {}
 	defer func() { awaitReaders() }()
 	return tx.commitWith(prepared, decider, func(_ context.Context, id xact.ID) error {
-		defer decided()
 		err := tx.sendCommit(decider, tx.cluster.committer.Decide(id))
-		if err == nil { // the readers' table locks had to outlast the decision
+		if decided(decider.Store, err == nil); err == nil { // the readers' table locks had to outlast the decision
 			awaitReaders = tx.EndReaders(voters)
 		}
 		return err

@@ -9,8 +9,9 @@ import (
 	"sync"
 	"time"
 
+	"github.com/jackc/pgx/v5"
+
 	"cleave/internal/base/combine"
-	"cleave/internal/pg/literal"
 	"cleave/internal/pg/wire"
 	"cleave/internal/store"
 )
@@ -25,17 +26,23 @@ const ceilingTimeout = time.Second
 // ceilings reads those of one store, for all of a router's transactions.
 type ceilings struct {
 	readings combine.Lane[reading]
-	kept     sync.Map // a sequence's qualified name -> the last ceiling that is known to be replicated
+	writes   combine.Lane[int64] // replicated ones, each with the run of its server
+	kept     sync.Map            // a sequence's qualified name -> the last ceiling that is known to be replicated
 }
 
 // reading has the sequences that are asked for, and then their ceilings, each with its server's run.
 type reading map[string]string
 
-func newCeilings(at *store.Store, token string) *ceilings {
-	c := &ceilings{}
-	c.readings.Width = 2
-	c.readings.Run = func(r *reading) (combine.Pace, error) { return combine.Pace{}, r.fill(at.Last(), token) }
-	return c
+func (c *ceilings) init(at *store.Store, token func() string) {
+	c.readings.Width, c.writes.Width = 2, 2
+	c.writes.Run = func(run *int64) (combine.Pace, error) {
+		g := at.Last()
+		ctx, cancel := context.WithTimeout(g.Context(), ceilingTimeout)
+		defer cancel()
+		*run = g.Run()
+		return combine.Pace{}, g.Durably(ctx, func(conn *pgx.Conn) error { return store.Sync(ctx, conn) })
+	}
+	c.readings.Run = func(r *reading) (combine.Pace, error) { return combine.Pace{}, r.fill(at.Last(), token()) }
 }
 
 func (r reading) fill(g *store.Grant, token string) error {
@@ -49,9 +56,18 @@ func (r reading) fill(g *store.Grant, token string) error {
 }
 
 func (r reading) take(run int64, row [][]byte) {
-	if row[1] != nil {
+	if len(row[1]) > 0 {
 		r[string(row[0])] = fmt.Sprintf("%d %s", run, row[1])
 	}
+}
+
+// known returns a sequence's replicated ceiling as its store gave it, or "" if that was another run of the server.
+func (c *ceilings) known(run int64, sequence string) string {
+	kept, _ := c.kept.Load(sequence)
+	if ceiling, sameRun := strings.CutPrefix(fmt.Sprint(kept), fmt.Sprint(run, " ")); sameRun {
+		return ceiling
+	}
+	return ""
 }
 
 // read returns none if it fails.
@@ -72,7 +88,12 @@ func (c *ceilings) read(sequences []string) reading {
 
 // QueueCeilings ends the pipeline of a statement that draws and shows ids, and so spares KeepDrawsOf a round trip.
 func (tx *Tx) QueueCeilings(p *Participant, sequences []string) {
-	p.conn.QueueInto(new(wire.Text(ceilingsSQL, tx.cluster.token, literal.Array(sequences))), &p.ceilings)
+	params, rows := []string{tx.cluster.token()}, make([]string, len(sequences))
+	for i, name := range sequences {
+		params = append(params, name, tx.cluster.ceilings.Of(p.Store).known(p.conn.Primary.Run(), name))
+		rows[i] = fmt.Sprintf("($%d::pg_catalog.text, cleave.draw_ceiling($1, $%[1]d, $%d))", len(params)-1, len(params))
+	}
+	p.conn.QueueInto(new(wire.Text("VALUES "+strings.Join(rows, ", "), params...)), &p.ceilings)
 	p.ceilingsAt = p.conn.Queued
 }
 
@@ -92,22 +113,40 @@ func (tx *Tx) lastCeilings(at *store.Store) reading {
 // KeepDrawsOf returns once what a run of a store's server has drawn from the sequences survives a failover. With none named, it
 // does so for all. Elsewhere says that some were drawn outside the transaction's own connection.
 func (tx *Tx) KeepDrawsOf(at *store.Store, run int64, sequences []string, elsewhere bool) error {
-	c, read := tx.cluster.ceilings[at.Index], tx.lastCeilings(at)
+	c, read := tx.cluster.ceilings.Of(at), tx.lastCeilings(at)
 	if slices.ContainsFunc(sequences, func(name string) bool { return elsewhere || read[name] == "" }) {
 		read = c.read(sequences)
 	}
-	isNew := func(name string) bool {
-		kept, _ := c.kept.Load(name)
-		return kept != read[name] || !strings.HasPrefix(read[name], fmt.Sprint(run, " "))
-	}
-	if len(sequences) > 0 && !slices.ContainsFunc(sequences, isNew) {
+	if len(sequences) > 0 && c.keep(run, read, sequences) {
 		return nil
 	}
-	if err := tx.KeepShownDraws(at, run); err != nil {
-		return err
+	return tx.KeepShownDraws(at, run)
+}
+
+// KeepCeilings says whether it could make what a run of a store's server has drawn survive a failover. It takes what cleave.draw_ceiling
+// gave after those draws, or "" for null.
+func (c *Cluster) KeepCeilings(at *store.Store, run int64, bySequence map[string]string) bool {
+	read := reading{}
+	for name, ceiling := range bySequence {
+		read.take(run, [][]byte{[]byte(name), []byte(ceiling)})
+	}
+	return c.ceilings.Of(at).keep(run, read, slices.Collect(maps.Keys(bySequence)))
+}
+
+// keep makes a replicated write on that run, unless the sequences' ceilings are known to be replicated.
+func (c *ceilings) keep(run int64, read reading, sequences []string) bool {
+	if !slices.ContainsFunc(sequences, func(name string) bool {
+		kept, _ := c.kept.Load(name)
+		return kept != read[name] || !strings.HasPrefix(read[name], fmt.Sprint(run, " "))
+	}) {
+		return true
+	}
+	write := c.writes.Join(func(*int64) {})
+	if <-write.Done; write.Err != nil || write.Job != run {
+		return false
 	}
 	for name, ceiling := range read {
 		c.kept.Store(name, ceiling)
 	}
-	return nil
+	return true
 }

@@ -56,6 +56,16 @@ func (tx *Tx) Locate(rel *catalog.Relation, writer bool) (*store.Store, error) {
 	return e.store, nil
 }
 
+// LocateLoneRead is Locate for a plain read of one table that is a whole transaction. That can always run again, so it goes on while a flip
+// waits for writers.
+func (tx *Tx) LocateLoneRead(rel *catalog.Relation) (*store.Store, error) {
+	if v := tx.cluster.tracker.LocateHeld(rel.Group); v != nil && !tx.KeepsSnapshot() {
+		tx.View = v
+		return v.Place(rel.Group).Store, nil
+	}
+	return tx.Locate(rel, false)
+}
+
 // enter returns the entry that a relation would have. If that is its group's first, the tracker has counted it.
 func (tx *Tx) enter(rel *catalog.Relation, writer bool) (entry, error) {
 	for _, e := range tx.entered {
@@ -162,11 +172,7 @@ func (tx *Tx) queueEpochs(p *Participant) error {
 	if tx.ResetAll && p.begun {
 		p.conn.QueueSilent(&pool.HideParameters)
 	}
-	p.conn.QueueSilent(&wire.Query{SQL: "SET cleave.epochs = '" + tx.View.Epochs + "'", Once: true})
-	p.conn.QueueSilent(&wire.Query{SQL: "SET cleave.catalog = " + strconv.FormatInt(tx.View.Catalog.Version, 10), Once: true})
-	if own := tx.catalog; own != nil {
-		p.conn.QueueSilent(&wire.Query{SQL: "SET LOCAL cleave.catalog = " + strconv.FormatInt(own.Version, 10), Once: true})
-	}
+	tx.queueView(p)
 	if !p.begun { // No rollback can undo this. It has a pipeline of its own, as what follows a Sync runs after an error too.
 		if _, err := tx.Send(p, nil); err != nil {
 			return err
@@ -175,6 +181,14 @@ func (tx *Tx) queueEpochs(p *Participant) error {
 	}
 	p.stamp = tx.View.Stamp
 	return nil
+}
+
+func (tx *Tx) queueView(p *Participant) {
+	p.conn.QueueSilent(&wire.Query{SQL: "SET cleave.epochs = '" + tx.View.Epochs + "'", Once: true})
+	p.conn.QueueSilent(&wire.Query{SQL: "SET cleave.catalog = " + strconv.FormatInt(tx.View.Catalog.Version, 10), Once: true})
+	if own := tx.catalog; own != nil {
+		p.conn.QueueSilent(&wire.Query{SQL: "SET LOCAL cleave.catalog = " + strconv.FormatInt(own.Version, 10), Once: true})
+	}
 }
 
 // ForgetEpochs follows a statement that may have reset them in the participant's store.
@@ -222,7 +236,7 @@ func (tx *Tx) ReadGuards(p *Participant, tables []*catalog.Relation) (queries []
 		if rel.Group != 0 && place.Store == p.Store && (place.Peer != "" || !tx.Alone) && tx.Frozen == nil && !slices.Contains(groups, rel.Group) {
 			groups = append(groups, rel.Group)
 			queries = append(queries, wire.Text(`SELECT cleave.require_not_handed($1, $2) WHERE cleave.epoch($2) OPERATOR(pg_catalog.<=) 0`,
-				tx.cluster.token, strconv.Itoa(rel.Group)))
+				tx.cluster.token(), strconv.Itoa(rel.Group)))
 		}
 	}
 	return queries

@@ -12,7 +12,7 @@ import (
 
 // keepingSQL writes to the log unless a sequence's ceiling is one that is known to be replicated.
 const keepingSQL = `SELECT ceiling, CASE WHEN ceiling IS NULL OR ceiling OPERATOR(pg_catalog.<>) $4 THEN pg_catalog.pg_logical_emit_message(true, 'cleave', '') END
-	FROM pg_catalog.textcat($3, cleave.draw_ceiling($1, $2)) ceiling`
+	FROM pg_catalog.textcat($3, cleave.draw_ceiling($1, $2, $5)) ceiling`
 
 // QueueKeeping does the work of KeepDrawsOf at the end of a pipeline that draws outside any transaction, by that pipeline's own commit.
 // It returns a function that takes the results of the pipeline, if that has succeeded, and says whether the draws are kept.
@@ -20,11 +20,11 @@ func (tx *Tx) QueueKeeping(at *store.Store, conn *pool.Conn, sequences []string)
 	if len(sequences) == 0 {
 		return func([]wire.Result) bool { return false }
 	}
-	c, run := tx.cluster.ceilings[at.Index], fmt.Sprint(conn.Primary.Run(), " ")
+	c, run := tx.cluster.ceilings.Of(at), fmt.Sprint(conn.Primary.Run(), " ")
 	sequences = slices.Compact(slices.Sorted(slices.Values(sequences)))
 	for _, name := range sequences {
 		kept, _ := c.kept.Load(name)
-		conn.Queue(new(wire.Text(keepingSQL, tx.cluster.token, name, run, fmt.Sprint(kept))))
+		conn.Queue(new(wire.Text(keepingSQL, tx.cluster.token(), name, run, fmt.Sprint(kept), c.known(conn.Primary.Run(), name))))
 	}
 	conn.QueueSilent(new(tx.cluster.committer.BeforeCommit(false)))
 	conn.QueueSilent(&wire.Query{SQL: "BEGIN"}) // so that a cancelled wait for the standbys has a result to warn in

@@ -73,11 +73,11 @@ func (c *Cluster) watchReach() {
 	const every = 50 * time.Millisecond
 	cause := sqlstate.Errorf(sqlstate.Retry, "%v", store.ErrCutOff)
 	cause.Hint = "Run the transaction again, through another router."
-	ended := make([]*store.Primary, len(c.stores.All()))
+	ended := map[*store.Store]*store.Primary{}
 	for c.stores.Tick(c.life, every) {
-		for i, at := range c.stores.All() {
-			if g := at.Last(); g != nil && g.Primary != ended[i] && errors.Is(context.Cause(g.Context()), store.ErrCutOff) {
-				ended[i] = g.Primary
+		for _, at := range c.stores.All() {
+			if g := at.Last(); g != nil && g.Primary != ended[at] && errors.Is(context.Cause(g.Context()), store.ErrCutOff) {
+				ended[at] = g.Primary
 				go c.endLeftovers(at, time.Now().Add(-timing.UnansweredLimit/2))
 			}
 		}

@@ -55,7 +55,7 @@ func (tx *Tx) StayQuery(p *Participant, relations ...*catalog.Relation) wire.Que
 		names = append(names, rel.Qualified)
 	}
 	list, _ := json.Marshal(names) // strings cannot fail
-	return wire.Text(`SELECT cleave.stay($1, $2, $3)`, tx.cluster.token, strconv.FormatInt(p.version, 10), string(list))
+	return wire.Text(`SELECT cleave.stay($1, $2, $3)`, tx.cluster.token(), strconv.FormatInt(p.version, 10), string(list))
 }
 
 // departure is a row of cleave.departed.
@@ -75,8 +75,8 @@ type Run struct {
 	Direct bool                       // it is all one query of the participant's, with a new snapshot
 	Later  func() []*catalog.Relation // what the statements behind it in its pipeline have read; may be nil
 
-	cleared int64      // the version of the store's state up to which nothing that has left concerns it
-	doubt   *departure // that only its backend can clear it of, once it has ended
+	cleared int64 // the version of the store's state up to which nothing that has left concerns it
+	doubt   bool  // only its backend can clear it, once it has ended
 }
 
 func (run *Run) later() []*catalog.Relation {
@@ -110,22 +110,16 @@ func (tx *Tx) ConfirmAnswer(run Run, outcome error) (fresh bool, _ error) {
 	return err == nil, cmp.Or(err, outcome)
 }
 
-// maxInDoubt bounds the answer that gathers while only its statement's end can tell whether it is stale.
-const maxInDoubt = 64 << 20
-
 // ConfirmSoFar says whether what a run has answered until now may be sent. It fails once the run is bound to.
-func (tx *Tx) ConfirmSoFar(run *Run, unsent int) (bool, error) {
-	if run.doubt == nil {
+func (tx *Tx) ConfirmSoFar(run *Run) (bool, error) {
+	if !run.doubt {
 		version := run.At.Last().State.Version
 		suspects, err := tx.suspects(run)
 		if err != nil || len(suspects) == 0 {
 			run.cleared = version
 			return err == nil, err
 		}
-		run.doubt = &suspects[0]
-	}
-	if unsent > maxInDoubt {
-		return false, errOvertaken(*run.doubt)
+		run.doubt = true
 	}
 	return false, nil
 }
@@ -188,7 +182,7 @@ func (tx *Tx) askOldOwner(run Run, failed bool) error {
 		list, _ := json.Marshal(oids) // numbers cannot fail
 		p := tx.Participant(run.At)
 		p.HideToken()
-		_, err = tx.Exec(p, wire.Text(`SELECT cleave.refuse_stale_uses($1, $2, $3)`, tx.cluster.token, strconv.FormatInt(run.Routed.Version(run.At), 10), string(list)))
+		_, err = tx.Exec(p, wire.Text(`SELECT cleave.refuse_stale_uses($1, $2, $3)`, tx.cluster.token(), strconv.FormatInt(run.Routed.Version(run.At), 10), string(list)))
 	}
 	return err
 }

@@ -21,6 +21,9 @@ type Participant struct {
 	Soiled bool       // its connection holds a session's lock of the router's own, and so can serve nobody else
 	Rank   *xact.Rank // if a batch is to finish it, in the order of a hot row
 
+	Wiped bool   // see QueueWipe
+	wipe  func() // follows that pipeline, if it has succeeded
+
 	Outplanned bool  // its connection was released under a later catalog than unchecked
 	unchecked  int64 // see CheckSchemaAtEnd
 
@@ -32,6 +35,7 @@ type Participant struct {
 	passage     *barrier.Passage // nil if it needs a new barrier
 	snapshotted bool             // its SERIALIZABLE transaction has taken its snapshot
 	unwatched   bool             // and did so when no table was crossed, which is yet to be confirmed
+	outrun      error            // why that has failed
 }
 
 // progress is what a participant has done on its present connection.
@@ -190,13 +194,20 @@ func (tx *Tx) Receive(p *Participant, sink wire.Sink) ([]wire.Result, error) {
 	tx.watch(p.conn)
 	defer tx.unwatch(p.conn)
 	results, err := p.conn.Receive(sink, nil)
-	tx.session.Answered(p.conn)
+	if tx.session.Answered(p.conn); p.conn.Misbound && !p.Lost() {
+		err = tx.explainMisbound(p, err)
+	}
 	return results, err
 }
 
 // Exec runs the router's own queries inside the transaction. Calls for different participants may run at the same time once
 // the participants have connections.
-func (tx *Tx) Exec(p *Participant, queries ...wire.Query) (results []wire.Result, err error) {
+func (tx *Tx) Exec(p *Participant, queries ...wire.Query) ([]wire.Result, error) {
+	return tx.ExecAnd(p, queries, nil, func() {})
+}
+
+// ExecAnd is Exec with more steps at the pipeline's end, which may be relayed to a sink.
+func (tx *Tx) ExecAnd(p *Participant, queries []wire.Query, sink wire.Sink, queueMore func()) (results []wire.Result, err error) {
 	try := func() error {
 		if err := tx.Open(p); err != nil {
 			return err
@@ -204,7 +215,8 @@ func (tx *Tx) Exec(p *Participant, queries ...wire.Query) (results []wire.Result
 		for i := range queries {
 			p.conn.Queue(&queries[i])
 		}
-		results, err = tx.Send(p, nil)
+		queueMore()
+		results, err = tx.Send(p, sink)
 		tx.session.Executed(results)
 		return err
 	}

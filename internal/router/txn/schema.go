@@ -26,7 +26,7 @@ func (tx *Tx) SchemaStamp() uint64 {
 const (
 	schemaIsLater  = `pg_catalog.pg_sequence_last_value('cleave.schema_clock') OPERATOR(pg_catalog.>) $1::pg_catalog.int8`
 	schemaCheckSQL = `SELECT cleave.note_overtaken($1) WHERE ` + schemaIsLater
-	readerCheckSQL = `SELECT CASE WHEN ` + schemaIsLater + ` THEN cleave.note_overtaken($1) END WHERE ` + hasWritten + ` OR ` + schemaIsLater
+	readerCheckSQL = `SELECT CASE WHEN ` + schemaIsLater + ` THEN cleave.note_overtaken($1) END WHERE ` + HasWritten + ` OR ` + schemaIsLater
 )
 
 // QueueSchemaCheck follows a statement. The store sends a note, sqlstate.Outplanned, if it may have run it under a later catalog.
@@ -38,6 +38,28 @@ func (p *Participant) QueueSchemaCheck(planned int64) {
 	}
 	p.conn.QueueInto(withVersion(readerCheckSQL, planned), &p.lastCheck)
 	p.checkedAt = p.conn.Queued
+}
+
+// SchemaMayBeLater asks a store the same from outside, while a statement runs.
+func SchemaMayBeLater(ctx context.Context, at *store.Store, planned int64) (later bool, _ error) {
+	err := at.Last().Pool.QueryRow(ctx, `SELECT `+schemaIsLater, planned).Scan(&later)
+	return later, err
+}
+
+// explainMisbound keeps from a client an error that a fresh parse of its statement might not have given.
+func (tx *Tx) explainMisbound(p *Participant, err error) error {
+	if !sqlstate.IsRefusal(err) {
+		return err
+	}
+	if !wire.IsStalePlan(err) {
+		ctx, cancel := context.WithTimeout(tx.ctx, store.HoldLimit)
+		defer cancel()
+		if later, unknown := SchemaMayBeLater(ctx, p.Store, tx.View.Catalog.Version); unknown == nil && !later {
+			return err
+		}
+	}
+	p.conn.ForgetPrepared()
+	return wire.ErrStaleTypes
 }
 
 // CheckSchemaAtEnd has that check run as the connection is released, for code of a plan that none has followed.
@@ -97,11 +119,11 @@ func (tx *Tx) ShareSchemaVersion() error {
 	if err := tx.refuseDisputedWords(tx.Participant(first)); err != nil {
 		return err
 	}
-	results, err := tx.Exec(tx.Participant(first), wire.Text(`SELECT cleave.catalog_version($1)`, tx.cluster.token))
+	results, err := tx.Exec(tx.Participant(first), wire.Text(`SELECT cleave.catalog_version($1)`, tx.cluster.token()))
 	if err != nil {
 		return err
 	}
-	adopt := wire.Text(`SELECT cleave.adopt_catalog_version($1, $2)`, tx.cluster.token, string(results[0].Rows[0][0]))
+	adopt := wire.Text(`SELECT cleave.adopt_catalog_version($1, $2)`, tx.cluster.token(), string(results[0].Rows[0][0]))
 	for _, p := range tx.Begun() {
 		if p.Store != first && p.Writer {
 			if _, err := tx.Exec(p, adopt); err != nil {

@@ -212,14 +212,15 @@ func (tx *Tx) snapshot(participants []*Participant) error {
 
 // snapshotAnew is snapshot for participants that hold nothing but, perhaps, the snapshots of a cut that failed.
 func (tx *Tx) snapshotAnew(participants []*Participant) error {
-	tx.dropAll(tx.Begun())
+	tx.DropAll(tx.Begun())
 	if err := tx.connectAll(participants); err != nil {
 		return err
 	}
 	return tx.snapshot(participants)
 }
 
-func (tx *Tx) dropAll(participants []*Participant) {
+// DropAll leaves the participants with no transaction and no connection.
+func (tx *Tx) DropAll(participants []*Participant) {
 	for _, p := range participants {
 		if p.begun {
 			tx.Drop(p)
@@ -240,19 +241,22 @@ func (tx *Tx) connectAll(participants []*Participant) error {
 // ErrMomentGone says that the snapshots of a cut could not be imported.
 var ErrMomentGone = sqlstate.Errorf(sqlstate.Retry, "could not take a snapshot of all stores at one moment")
 
-// ShareMoment begins the participants, which hold nothing, on snapshots of one cut that other sessions use too. Each then runs first,
-// which must send its pipeline. They wait for the cut without connections, unless they have missed one for want of those.
-func (tx *Tx) ShareMoment(participants []*Participant, tables []xact.Table, missed bool, first func(*Participant) error) error {
-	if tx.dropAll(participants); missed {
+// Moment is the snapshots of one cut.
+type Moment = cut.Moment
+
+// AwaitMoment returns the snapshots of a cut that other sessions use too, for participants that hold nothing. They wait for it without
+// connections, unless they have missed one for want of those. See cut.Cutter.Moment.
+func (tx *Tx) AwaitMoment(participants []*Participant, tables []xact.Table, missed bool, booked func(*cut.Moment)) (*cut.Moment, error) {
+	if tx.DropAll(participants); missed {
 		if err := tx.connectAll(participants); err != nil {
-			return err
+			return nil, err
 		}
 	}
-	moment, err := tx.cluster.cutter.Moment(tx.ctx, tables)
-	if err != nil {
-		return err
-	}
-	defer moment.Leave()
+	return tx.cluster.cutter.Moment(tx.ctx, tables, booked)
+}
+
+// ShareMoment begins those participants on its snapshots. Each then runs first, which must send its pipeline.
+func (tx *Tx) ShareMoment(moment *cut.Moment, participants []*Participant, tables []xact.Table, first func(*Participant) error) error {
 	if err := tx.connectAll(participants); err != nil {
 		return err
 	}

@@ -39,25 +39,23 @@ type Cluster struct {
 	barrier   *barrier.Barrier
 	marker    *xact.Marker
 	cutter    *cut.Cutter
-	ceilings  []*ceilings // by store
-	token     string
+	ceilings  store.ByStore[ceilings]
+	token     func() string
 
 	schemaChanges atomic.Uint64 // made through this process, which its catalog may not show yet
 	registered    sync.Map      // id -> *Tx
 }
 
 // NewCluster returns a Cluster that works until life ends.
-func NewCluster(life context.Context, tracker *view.Tracker, pools *pool.Pools, oids *oidmap.Maps, token string) *Cluster {
+func NewCluster(life context.Context, tracker *view.Tracker, pools *pool.Pools, oids *oidmap.Maps, token func() string) *Cluster {
 	stores := tracker.Stores
 	c := &Cluster{
 		life: life, tracker: tracker, stores: stores, pools: pools, oids: oids, token: token,
-		committer: xact.NewCommitter(stores, token), receipts: receipt.NewFinder(stores),
+		committer: xact.NewCommitter(stores, token), receipts: receipt.NewFinder(),
 		barrier: barrier.New(stores), marker: xact.NewMarker(stores),
 	}
 	c.cutter = cut.New(stores, c.barrier)
-	for _, at := range stores.All() {
-		c.ceilings = append(c.ceilings, newCeilings(at, token))
-	}
+	c.ceilings.Init = func(at *store.Store, of *ceilings) { of.init(at, token) }
 	return c
 }
 
@@ -80,6 +78,8 @@ type Session interface {
 	Executed([]wire.Result)
 	// Moving says that a statement is about to use a group that may soon change stores.
 	Moving(view.Place)
+	// Committing may queue more behind the COMMIT of a participant that needs no other.
+	Committing(*Participant)
 	// Settle comes before a connection goes back, if the transaction has changed settings.
 	Settle(*Participant)
 	// Dropped says that a participant has been rolled back, to begin again.

@@ -19,12 +19,13 @@ import (
 
 // Effects decide how a participant commits. They stay if it is dropped, since its work is about to be repeated.
 type Effects struct {
-	Wrote      []string // tables, or store.AllTables
-	Writer     bool     // it may have changed something
-	Drew       bool     // it may have moved a sequence
-	Locker     bool     // it holds locks that others rely on
-	ReadsLate  bool     // a deferred trigger may read tables inside its commit
-	MustDecide bool     // it has done something that PREPARE TRANSACTION refuses
+	Wrote       []string // tables, or store.AllTables
+	Writer      bool     // it may have changed something
+	Drew        bool     // it may have moved a sequence
+	DrewNothing bool     // its store has said so of its transaction's one statement
+	Locker      bool     // it holds locks that others rely on
+	ReadsLate   bool     // a deferred trigger may read tables inside its commit
+	MustDecide  bool     // it has done something that PREPARE TRANSACTION refuses
 
 	written     []*catalog.Relation        // those of Wrote that a plan has shown, as they were named then
 	planned     int64                      // the version of the catalog when it ran its first statement
@@ -66,7 +67,7 @@ func with(tables []string, table string) []string {
 
 // NoteUse records what a statement may do to a participant.
 func (tx *Tx) NoteUse(p *Participant, plan *analyze.Plan) {
-	p.planned = cmp.Or(p.planned, tx.View.Catalog.Version)
+	p.planned, p.DrewNothing = cmp.Or(p.planned, tx.View.Catalog.Version), false
 	for _, rel := range plan.Writes {
 		p.NoteTable(rel)
 		p.noteDeferred(rel)
@@ -81,7 +82,7 @@ func (tx *Tx) NoteUse(p *Participant, plan *analyze.Plan) {
 	p.Writer = p.Writer || plan.MayWrite || plan.Notifies
 	p.Drew = p.Drew || len(plan.Sequences) > 0 || plan.State.Nextval || plan.State.SetsSequences
 	p.Locker = p.Locker || len(plan.Locks) > 0 || plan.Advisory && !plan.SessionLock
-	p.MustDecide, p.declared = p.MustDecide || plan.Notifies || plan.Temp || plan.Hold, p.declared || plan.Hold
+	p.MustDecide, p.declared = p.MustDecide || plan.Notifies || plan.Temp || plan.DiffsView || plan.Hold, p.declared || plan.Hold
 	tx.ChangedSettings = tx.ChangedSettings || plan.SessionState
 	tx.SettingsLast = tx.SettingsLast || plan.SessionState && !plan.State.SetsLocally
 }
@@ -115,10 +116,16 @@ func (tx *Tx) FindWriters() error {
 	if err := tx.confirmOneStore(); err != nil {
 		return err
 	}
+	inDoubt := func(p *Participant) bool {
+		return p.begun && p.queried && p.conn != nil && (!p.Writer || p.obscure) && !slices.Contains(p.Wrote, store.AllTables)
+	}
+	if !slices.ContainsFunc(tx.participants, inDoubt) {
+		return nil
+	}
 	var asking errgroup.Group
 	var last *Participant
 	for _, p := range tx.participants {
-		if !p.begun || !p.queried || p.conn == nil || p.Writer && !p.obscure || slices.Contains(p.Wrote, store.AllTables) {
+		if !inDoubt(p) {
 			continue
 		}
 		if previous := last; previous != nil {

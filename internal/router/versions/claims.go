@@ -20,15 +20,22 @@ import (
 type Use struct {
 	name, rival string
 	writes      bool
+	once        bool
+}
+
+// Once has a use need its rival's absence, and leave no claim.
+func (u Use) Once(once bool) Use {
+	u.once = once
+	return u
 }
 
 // The two pairs of rivals.
 var (
-	Seen    = Use{"seen", "batched", false} // a statement reads xmin
-	Batched = Use{"batched", "seen", true}
+	Seen    = Use{name: "seen", rival: "batched"} // a statement reads xmin
+	Batched = Use{name: "batched", rival: "seen", writes: true}
 
-	Read       = Use{"read", "identified", false} // a statement reads xmin outside the first store
-	Identified = Use{"identified", "read", true}  // a client is told the id of a transaction that writes there
+	Read       = Use{name: "read", rival: "identified"}               // a statement reads xmin outside the first store
+	Identified = Use{name: "identified", rival: "read", writes: true} // a client is told the id of a transaction that writes there
 )
 
 // Claims remembers the outcome of a router's claims, which never changes.
@@ -74,8 +81,15 @@ func (c *Claims) Claim(ctx context.Context, at *store.Store, table *catalog.Rela
 		if err != nil {
 			return false, err
 		}
+		if use.once {
+			err = db.QueryRow(ctx, `SELECT NOT EXISTS (SELECT FROM cleave.xmin_claims WHERE relation = to_regclass($1) AND use = $2)`, table.Root.Qualified, use.rival).Scan(&granted)
+			return granted, err
+		}
 		err = db.QueryRow(ctx, `SELECT cleave.claim_xmin($1, $2, $3, $4)`, table.Root.Qualified, use.name, use.rival, exempt).Scan(&granted)
 		return granted, err
+	}
+	if use.once {
+		return ask()
 	}
 	granted, err := outcome.(*lazy.Value[bool]).Get(ask)
 	if err == lazy.ErrNotMyTurn { //nolint:errorlint // it is not wrapped

@@ -91,6 +91,16 @@ func (t *Tracker) Locate(ctx context.Context, group int, writer bool) (Place, er
 	return place, err
 }
 
+// LocateHeld returns the newest view if a flip holds the group there, and still waits for this router. A read may then begin as if
+// there were no hold, since the hand-over is yet to come. Otherwise it returns nil.
+func (t *Tracker) LocateHeld(group int) *View {
+	v := t.Latest()
+	if place := v.Place(group); place.Open || !t.want(place) || !t.knowsSchema() || t.MayHaveHanded(place.Store, v.Version(place.Store)) {
+		return nil
+	}
+	return v
+}
+
 // want keeps up the leases on a group's store and on the one that it may flip to, and says whether the former runs.
 func (t *Tracker) want(p Place) bool {
 	if p.Peer != "" {

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"sync/atomic"
 
+	"cleave/internal/hot/licence"
 	"cleave/internal/store"
 )
 
@@ -15,6 +16,8 @@ import (
 type history struct {
 	yielded atomic.Int64 // the last after which it may have handed a group over
 	paired  atomic.Int64 // the first that shows all the moves which it has begun
+
+	stranded atomic.Int64 // the last to have had news of a stranded licence
 }
 
 const stillYielding = math.MaxInt64
@@ -29,6 +32,9 @@ func (h *history) observe(previous, state *store.State, lapsed bool) {
 	if h.yielded.Load() == stillYielding && !slices.ContainsFunc(state.Authority, inFlip) {
 		h.yielded.Store(state.Version - 1)
 	}
+	if licence.StrandedBetween(previous, state) {
+		h.stranded.Store(state.Version)
+	}
 	isNewMove := func(a store.Authority) bool {
 		was, _ := previous.Group(a.Group)
 		return a.Peer != "" && a.Peer != was.Peer
@@ -39,15 +45,25 @@ func (h *history) observe(previous, state *store.State, lapsed bool) {
 }
 
 // Version returns that of a store's state.
-func (v *View) Version(at *store.Store) int64 { return v.versions[at.Index] }
+func (v *View) Version(at *store.Store) int64 {
+	if at.Index >= len(v.versions) {
+		return 0
+	}
+	return v.versions[at.Index]
+}
 
 // MayHaveHanded says whether a store may have handed a group over since a version of its state. The answer holds for the time up to
 // the caller's last sight of a running lease there.
 func (t *Tracker) MayHaveHanded(at *store.Store, since int64) bool {
-	return t.histories[at.Index].yielded.Load() >= since
+	return t.histories.Of(at).yielded.Load() >= since
+}
+
+// StrandedSince says likewise whether a licence has been stranded there, or such a one has ended.
+func (t *Tracker) StrandedSince(at *store.Store, version int64) bool {
+	return t.histories.Of(at).stranded.Load() > version
 }
 
 // KnewMoves says whether a view is sure to show every move of a store's tables that has begun.
 func (t *Tracker) KnewMoves(v *View, at *store.Store) bool {
-	return at.Last().Valid() && t.Stores.First().Last().Valid() && t.histories[at.Index].paired.Load() <= v.Version(at)
+	return at.Last().Valid() && t.Stores.First().Last().Valid() && t.histories.Of(at).paired.Load() <= v.Version(at)
 }

@@ -27,7 +27,7 @@ type Tracker struct {
 	reload  chan struct{}
 	writers sync.Map // group -> *atomic.Int64: transactions that have entered it
 
-	histories []history // by store index
+	histories store.ByStore[history]
 	crowds    crowds
 
 	mu       sync.Mutex
@@ -41,10 +41,10 @@ type Tracker struct {
 func Follow(ctx context.Context, c *config.Cluster, name string) (*Tracker, error) {
 	t := &Tracker{
 		id: name + "/" + rand.Text()[:8], reload: make(chan struct{}, 1),
-		states: make([]*store.State, len(c.Stores)), seen: make([]int64, len(c.Stores)), histories: make([]history, len(c.Stores)),
+		states: make([]*store.State, 1), seen: make([]int64, 1),
 		crowds: crowds{waits: map[*wait]bool{}, byGroup: map[int]*crowd{}},
 	}
-	t.current.Store(&View{versions: make([]int64, len(c.Stores)), replaced: make(chan struct{})})
+	t.current.Store(&View{replaced: make(chan struct{})})
 	t.blind.Store(true)
 	t.mu.Lock() // no observation before Stores is set
 	defer t.mu.Unlock()
@@ -55,7 +55,28 @@ func Follow(ctx context.Context, c *config.Cluster, name string) (*Tracker, erro
 	t.Stores.AllowIdling()
 	go t.loadCatalogs(ctx)
 	go t.rescueFlips(ctx)
+	go t.Stores.Each(ctx, t.noteMembership)
 	return t, nil
+}
+
+// noteMembership publishes a view when a store joins the set, and when it leaves.
+func (t *Tracker) noteMembership(ctx context.Context, _ *store.Store) {
+	renew := func() {
+		t.mu.Lock()
+		defer t.mu.Unlock()
+		if t.states[0] != nil {
+			t.publish()
+		}
+	}
+	renew()
+	<-ctx.Done()
+	renew()
+}
+
+func (t *Tracker) makeRoom(s *store.Store) {
+	for len(t.states) <= s.Index {
+		t.states, t.seen = append(t.states, nil), append(t.seen, 0)
+	}
 }
 
 // ID implements store.Router.
@@ -65,9 +86,10 @@ func (t *Tracker) ID() string { return t.id }
 func (t *Tracker) Observe(s *store.Store, state *store.State, lapsed bool) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
+	t.makeRoom(s)
 	previous := t.states[s.Index]
 	t.states[s.Index] = state
-	t.histories[s.Index].observe(previous, state, lapsed)
+	t.histories.Of(s).observe(previous, state, lapsed)
 	t.compareCatalogs()
 	if s.Index == 0 && t.catalogIsOld() {
 		if lapsed {
@@ -112,7 +134,9 @@ func (t *Tracker) catalogIsOld() bool {
 func (t *Tracker) publish() {
 	old := t.current.Load()
 	v := &View{Catalog: t.catalog, Analyzer: t.analyzer, Stamp: old.Stamp, replaced: make(chan struct{})}
-	v.locate(t.Stores.All(), t.states, old)
+	stores := slices.SortedFunc(slices.Values(t.Stores.All()), func(a, b *store.Store) int { return a.Index - b.Index })
+	t.makeRoom(stores[len(stores)-1])
+	v.locate(stores, t.states, old)
 	if v.Epochs != old.Epochs || v.Catalog != old.Catalog {
 		v.Stamp++
 	}
@@ -135,6 +159,7 @@ func (t *Tracker) publish() {
 func (t *Tracker) Ack(s *store.Store) (seen int64, held []int32) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
+	t.makeRoom(s)
 	for group, p := range t.current.Load().places {
 		if p.Store != s {
 			continue
@@ -142,7 +167,7 @@ func (t *Tracker) Ack(s *store.Store) (seen int64, held []int32) {
 		idle := t.count(group).Load() == 0
 		if idle && !p.Open || p.Evicting {
 			held = append(held, int32(group))
-			t.histories[s.Index].yielded.Store(stillYielding)
+			t.histories.Of(s).yielded.Store(stillYielding)
 		}
 		if !idle {
 			s.Want() // a writer may have deferred all its statements, and so hold no connection

@@ -19,6 +19,7 @@ type Place struct {
 	Open  bool   // new work may start
 	Peer  string // the store whose copy follows, if the group is moving or reversible
 
+	Imminent  bool // a flip has been asked for
 	Evicting  bool // a flip fails the transactions that are still in the group
 	Evictions int  // grows whenever this router learns so
 }
@@ -31,6 +32,9 @@ type View struct {
 	Epochs   string         // the value of the setting cleave.epochs
 	Owners   []*store.Store // the stores that own something, or have yet to say whether they do; the first store first
 	Seeded   []*store.Store
+
+	Placement string // differs whenever Epochs or a group's store does
+	Next      *View  // as it will be after the flips that are imminent, or nil; only for getting ready
 
 	places   []Place       // by group
 	versions []int64       // of the stores' states, by index
@@ -64,6 +68,21 @@ func (v *View) AnyMoving() bool {
 	return slices.ContainsFunc(v.places, func(p Place) bool { return p.Peer != "" })
 }
 
+// AnyHeld says whether a flip holds any group.
+func (v *View) AnyHeld() bool {
+	return slices.ContainsFunc(v.places, func(p Place) bool { return p.Peer != "" && !p.Open })
+}
+
+// Imminent returns the groups that are about to flip.
+func (v *View) Imminent() (groups []int) {
+	for group, p := range v.places {
+		if p.Imminent {
+			groups = append(groups, group)
+		}
+	}
+	return groups
+}
+
 // Followers names the other store of each of a store's moving or reversible groups.
 func (v *View) Followers(owner *store.Store) (names []string) {
 	for _, p := range v.places {
@@ -79,32 +98,29 @@ func (v *View) Followers(owner *store.Store) (names []string) {
 func (v *View) locate(stores []*store.Store, states []*store.State, old *View) {
 	v.places, v.versions = []Place{{Store: stores[0], Open: true}}, make([]int64, len(states))
 	var unheard []*store.Store
-	for i, state := range states {
-		if (state == nil || !state.Seeded) && states[0] != nil && states[0].Roll[stores[i].Name].Seeded {
-			v.Seeded, unheard = append(v.Seeded, stores[i]), append(unheard, stores[i])
+	for _, at := range stores {
+		state := states[at.Index]
+		if (state == nil || !state.Seeded) && states[0] != nil && states[0].Roll[at.Name].Seeded {
+			v.Seeded, unheard = append(v.Seeded, at), append(unheard, at)
 		}
 		if state == nil {
 			continue
 		}
-		if v.versions[i] = state.Version; state.Seeded {
-			v.Seeded = append(v.Seeded, stores[i])
+		if v.versions[at.Index] = state.Version; state.Seeded {
+			v.Seeded = append(v.Seeded, at)
 		}
 		for _, a := range state.Authority {
 			for a.Group >= len(v.places) {
 				v.places = append(v.places, Place{})
 			}
 			if p := &v.places[a.Group]; a.State != store.Follower && (a.Epoch > p.Epoch || !p.Open && a.Epoch == p.Epoch) {
-				*p = Place{Store: stores[i], Epoch: a.Epoch, Open: a.State == store.Owner, Peer: a.Peer, Evicting: a.Evicting}
+				*p = Place{Store: at, Epoch: a.Epoch, Open: a.State == store.Owner, Peer: a.Peer, Imminent: a.Imminent, Evicting: a.Evicting}
 			}
 		}
 	}
-	var epochs []string
 	for group, p := range v.places {
 		if v.places[group].Evictions = old.Place(group).Evictions; p.Evicting {
 			v.places[group].Evictions++
-		}
-		if group > 0 {
-			epochs = append(epochs, strconv.FormatInt(p.Epoch, 10))
 		}
 		if p.Store != nil && !slices.Contains(v.Owners, p.Store) {
 			v.Owners = append(v.Owners, p.Store)
@@ -113,5 +129,26 @@ func (v *View) locate(stores []*store.Store, states []*store.State, old *View) {
 	if slices.ContainsFunc(v.places, func(p Place) bool { return p.Store == nil }) {
 		v.Owners = append(v.Owners, unheard...)
 	}
-	v.Epochs = strings.Join(epochs, ",")
+	v.spell()
+	v.foresee(stores)
+}
+
+func (v *View) spell() {
+	var epochs, owners []string
+	for _, p := range v.places[1:] {
+		if epochs = append(epochs, strconv.FormatInt(p.Epoch, 10)); p.Store != nil {
+			owners = append(owners, p.Store.Name)
+		}
+	}
+	v.Epochs, v.Placement = strings.Join(epochs, ","), strings.Join(append(epochs, owners...), ",")
+}
+
+func (v *View) foresee(stores []*store.Store) {
+	next := &View{Catalog: v.Catalog, places: slices.Clone(v.places)}
+	for group, p := range v.places {
+		if i := slices.IndexFunc(stores, func(at *store.Store) bool { return at.Name == p.Peer }); p.Imminent && i >= 0 {
+			next.places[group], v.Next = Place{Store: stores[i], Epoch: p.Epoch + 1}, next
+		}
+	}
+	next.spell()
 }

@@ -17,11 +17,13 @@ type body struct {
 	statements []*pg.Node
 	opaque     bool // it has dynamic SQL, or a part that could not be parsed
 	commits    bool
-	catches    bool     // it has a handler for the violation of a foreign key
-	freeSQL    bool     // some of its dynamic SQL starts with no constant
-	pieces     pieces   // what that may be made of
-	strings    []string // its string constants, with their quotes, and what is unread
-	unread     []string // the parts that could not be parsed
+	catches    bool       // it has a handler for the violation of a foreign key
+	freeSQL    bool       // some of its dynamic SQL starts with no constant
+	pieces     pieces     // what that may be made of
+	strings    []string   // its string constants, with their quotes, and what is unread
+	unread     []string   // the parts that could not be parsed
+	dynamic    []*pg.Node // the expressions that give its dynamic SQL
+	variables  *variables
 }
 
 func (c *Cache) body(f *catalog.Function) body {
@@ -49,6 +51,7 @@ func (c *Cache) UnreadNames(f *catalog.Function) (names []string) {
 }
 
 func parseBody(f *catalog.Function) (b body) {
+	b.variables = &variables{parameters: parametersOf(f)}
 	if f.Language == "sql" {
 		b.add(f.Source)
 		return b
@@ -56,6 +59,7 @@ func parseBody(f *catalog.Function) (b body) {
 	b.source, b.catches = f.Source, catchesViolation(f.Source)
 	if tree := parsePLpgSQL(f); tree != nil {
 		b.collect(f, tree)
+		b.variables.declare(tree)
 	} else {
 		b.leaveUnread(f.Source)
 		b.freeSQL, b.commits = runsDynamicSQL.MatchString(f.Source), endsTransaction.MatchString(f.Source)
@@ -113,6 +117,18 @@ const (
 	parseExpression = 2
 )
 
+// sqlOf makes a statement of an expression in a PL/pgSQL tree.
+func sqlOf(expression any) string {
+	query, _ := field(expression, "query").(string)
+	switch mode, _ := field(expression, "parseMode").(float64); mode {
+	case parseStatement:
+		return query
+	case parseExpression:
+		return "SELECT " + query
+	}
+	return "SELECT " + assignedValue(query)
+}
+
 func (b *body) collect(f *catalog.Function, node any) {
 	switch n := node.(type) {
 	case []any:
@@ -120,15 +136,8 @@ func (b *body) collect(f *catalog.Function, node any) {
 			b.collect(f, item)
 		}
 	case map[string]any:
-		if query, ok := n["query"].(string); ok {
-			switch mode, _ := n["parseMode"].(float64); mode {
-			case parseStatement:
-				b.add(query)
-			case parseExpression:
-				b.add("SELECT " + query)
-			default:
-				b.add("SELECT " + assignedValue(query))
-			}
+		if _, ok := n["query"].(string); ok {
+			b.add(sqlOf(n))
 		}
 		for _, key := range slices.Sorted(maps.Keys(n)) {
 			if key == "dynquery" {
@@ -144,6 +153,10 @@ func (b *body) collect(f *catalog.Function, node any) {
 
 func (b *body) addDynamic(f *catalog.Function, expression any) {
 	b.opaque, b.freeSQL, b.pieces = true, b.freeSQL || isFree(expression), max(b.pieces, piecesIn(f, expression))
+	trees, _ := Parse(sqlOf(field(expression, "PLpgSQL_expr"))) // or else it is left unread
+	for _, tree := range trees {
+		b.dynamic = append(b.dynamic, tree.Stmt)
+	}
 }
 
 // assignedValue returns the right side of "target := value", after any subscripts of the left.

@@ -25,6 +25,9 @@ type Cache struct {
 	pidUses     func() pidUses
 	idSources   func() map[*catalog.Relation][]*catalog.Relation
 	columnNames func() map[string]holdings
+	code        func() map[string]namedCode
+	hasXminView func() bool
+	xminCode    sync.Map // a key of code -> whether that may read xmin
 
 	mu         sync.RWMutex
 	young, old map[string]*entry
@@ -50,6 +53,7 @@ func NewCache(c *catalog.Catalog) *Cache {
 		catalog: c, young: map[string]*entry{},
 		columnNames: sync.OnceValue(func() map[string]holdings { return columnNames(c) }),
 	}
+	cache.code, cache.hasXminView = sync.OnceValue(cache.findCode), sync.OnceValue(cache.findXminView)
 	cache.idSources = sync.OnceValue(cache.findIDSources)
 	cache.pidUses, cache.storedTime = sync.OnceValue(cache.findPIDUses), sync.OnceValue(cache.findStoredTime)
 	return cache

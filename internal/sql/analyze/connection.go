@@ -109,8 +109,10 @@ func usesTables(tree *pg.Node) bool {
 
 // notePIDs follows the analysis of a function's statements, or of the client's own.
 func (a *analysis) notePIDs(source string, trees []*pg.Node) {
+	a.seesPIDs = a.seesPIDs || strings.Contains(strings.ToLower(source), "pg_") && slices.ContainsFunc(trees, seesPIDs)
 	if l := &a.plan.State; a.plan.BackendPID && !l.KeysByPID {
-		l.KeysByPID = a.cache.pidUses().compares(source, trees)
+		tellsApart := len(a.plan.Reads)+len(a.plan.Writes) > 0 && (a.seesPIDs || slices.ContainsFunc(trees, seesPIDs))
+		l.KeysByPID = tellsApart || a.cache.pidUses().compares(source, trees)
 	}
 }
 

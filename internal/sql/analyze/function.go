@@ -54,7 +54,10 @@ func (a *analysis) call(s scope, n *pg.FuncCall) {
 			continue
 		}
 		hidden, calling := a.plan.State.HiddenPages, s
-		calling.gives = areGiven(s, n.Args)
+		calling.gives, calling.passes = areGiven(s, n.Args), a.plainArguments(s, f, n.Args)
+		runsText := (f.Builtin || f.Extension != "") && runsItsText.MatchString(name)
+		a.xmin.passesText, a.xmin.takesText = a.xmin.passesText || s.own && (runsText || calling.passes != 0), a.xmin.takesText || runsText
+		a.plan.State.ComputesSQL = a.plan.State.ComputesSQL || runsText && !a.showsText(s, n.Args...)
 		a.function(calling, f)
 		if schema == "" && shadows(f, s.path) {
 			a.plan.Shadowed = f.Schema + "." + name
@@ -148,8 +151,8 @@ func (a *analysis) function(s scope, f *catalog.Function) {
 	if f.Path != nil {
 		s.path = f.Path
 	}
-	s = scope{path: s.path, fixed: f.Extension != "", afresh: s.afresh || f.Volatile, fired: s.fired, given: s.gives}
-	if !a.first(f, fmt.Sprintf("%q %t %t %t", s.path, s.afresh, s.fired, s.given)) {
+	s = scope{path: s.path, fixed: f.Extension != "", afresh: s.afresh || f.Volatile, fired: s.fired, given: s.gives, origins: origins{plain: s.passes}}
+	if !a.first(f, fmt.Sprintf("%q %t %t %t %d", s.path, s.afresh, s.fired, s.given, s.origins.plain)) {
 		return
 	}
 	if f.Extension == "" {
@@ -180,7 +183,7 @@ func (a *analysis) function(s scope, f *catalog.Function) {
 
 // foreignCode searches a source in another language as dynamic SQL is searched. Any code that it imports may have a handler.
 func (a *analysis) foreignCode(source string) {
-	a.plan.Catches = true
+	a.plan.Catches, a.plan.State.ComputesSQL = true, true
 	b := body{opaque: true, strings: []string{source}}
 	a.dynamicSQL(b)
 	a.quoted(b)
@@ -222,6 +225,10 @@ func (a *analysis) body(s scope, f *catalog.Function, b body) {
 	if b.opaque {
 		a.opaque()
 	}
+	s.origins.variables = b.variables
+	a.xmin.dynamic = append(append(a.xmin.dynamic, b.strings...), stringsOf(f.Arguments)...)
+	a.plan.State.ComputesSQL = a.plan.State.ComputesSQL || b.unread != nil && runsDynamicSQL.MatchString(f.Source) || !a.showsText(s, b.dynamic...)
+	a.xmin.takesText = a.xmin.takesText || !a.showsText(scope{origins: origins{variables: b.variables}}, b.dynamic...)
 	a.dynamicSQL(b)
 	a.quoted(b)
 	if a.timeInStrings(s, b); a.cache.mayAssignText(f, b) {

@@ -168,6 +168,20 @@ func ParamsIn(sql string) iter.Seq[int] {
 	}
 }
 
+// ReplaceParams puts a text in place of each parameter, given its number.
+func ReplaceParams(sql string, with func(int) string) string {
+	var out strings.Builder
+	done := 0
+	for t := next(sql, 0); t.kind != endToken; t = next(sql, t.end) {
+		if isParam(sql, t) {
+			v, _ := valueOf(sql, t)
+			out.WriteString(sql[done:t.start] + with(v.Param))
+			done = t.end
+		}
+	}
+	return out.String() + sql[done:]
+}
+
 func isParam(sql string, t token) bool {
 	return t.kind == otherToken && sql[t.start] == '$' && t.end > t.start+1
 }

@@ -110,6 +110,7 @@ type Plan struct {
 	Blind         bool // a plain INSERT ... VALUES or COPY FROM that reads nothing
 	Notes         bool // may make a write that a foreign key's stand-in must check
 	Catches       bool // has an EXCEPTION block that would catch the violation of a foreign key
+	DiffsView     bool // refreshes a materialized view CONCURRENTLY, by temporary tables that keep its store from preparing
 	HiddenTiming  bool // runs SET CONSTRAINTS inside a function or DO block
 	SessionState  bool // may change settings or create temporary objects out of sight
 	Temp          bool // creates temporary objects
@@ -142,7 +143,7 @@ type Plan struct {
 	SeenToWrite Flag // a store has found that it writes, although nothing here shows that
 
 	// Memos let other packages keep work with the plan.
-	Memo, StepMemo, HotMemo, LocalMemo, JoinMemo, PointMemo, StampMemo, BarrierMemo, TimeMemo atomic.Value
+	Memo, StepMemo, HotMemo, LocalMemo, JoinMemo, PartyMemo, PointMemo, StampMemo, BarrierMemo, TimeMemo atomic.Value
 
 	Path    []string // the search_path that names were resolved by
 	Version int64    // of the catalog

@@ -15,6 +15,8 @@ type message = proto.Message
 
 // analysis builds one plan.
 type analysis struct {
+	seesPIDs bool // stored code gets at the process ids in the views
+
 	cache   *Cache
 	catalog *catalog.Catalog
 	plan    *Plan
@@ -58,6 +60,9 @@ type scope struct {
 	gives  bool     // at a call whose arguments come from no table
 	given  bool     // in a function that is called so
 	lock   bool     // under FOR UPDATE or the like
+
+	origins origins
+	passes  uint64 // origins.plain for the function that is being called
 
 	records  bool // in a trigger's function, which has NEW and OLD
 	afresh   bool // in a volatile function or a DO block, each of whose queries has a snapshot of its own

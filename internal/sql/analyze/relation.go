@@ -24,6 +24,7 @@ func (a *analysis) read(s scope, r *catalog.Relation, lock bool) {
 	case r.Kind == catalog.Sequence:
 		add(&p.Sequences, r)
 	case r.Kind == catalog.View:
+		a.seesPIDs = a.seesPIDs || hidesPIDs(r.Query)
 		a.depend(s, r.Query, lock)
 	case !s.own && !lock && a.isReference(r):
 	case r.HasRows():
@@ -286,6 +287,7 @@ func (a *analysis) triggers(s scope, r *catalog.Relation, events catalog.Event, 
 		}
 		a.depend(s, t.When, false)
 		a.function(s, t.Function)
+		a.xmin.dynamic = append(a.xmin.dynamic, t.Arguments)
 		if !t.Before && !t.Instead && !t.Deferrable {
 			a.plan.AfterTriggers = append(a.plan.AfterTriggers, Trigger{r, t})
 		}

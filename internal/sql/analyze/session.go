@@ -47,6 +47,7 @@ type State struct {
 	KeysByPID     bool // it may look rows up by pg_backend_pid
 	Calls         bool // it calls a function that may run statements of its own
 	Handles       bool // one of those may catch an error
+	Volatile      bool // it calls a volatile function
 	Sorted        bool // it may make a value that sorts by when it was made, such as a uuidv7
 	HidesRowLock  bool // its dynamic SQL may lock a row
 	Lastval       bool // it calls lastval, or may do so in dynamic SQL
@@ -63,11 +64,13 @@ type State struct {
 	MakesUnseen bool // a function may make a relation under EXPLAIN ANALYZE
 	QuotesRoles bool // its dynamic SQL speaks of changing a role
 
-	RowVersion bool                // its own text names the column xmin
-	HidesXmin  bool                // a view or a function does, or reads xmax
-	Xmin       []*catalog.Relation // the tables whose xmin that may be, or whose xmax its own text reads
-	IDsOf      []*catalog.Relation // those whose writers' ids it may read where their triggers have stored them
-	ShowsID    bool                // it may tell its client the transaction's id
+	RowVersion  bool                // its own text names the column xmin
+	HidesXmin   bool                // a view or a function does, or reads xmax
+	Xmin        []*catalog.Relation // the tables whose xmin that may be, or whose xmax its own text reads
+	ComputesSQL bool                // its dynamic SQL may read the xmin of any table, by a name that no string shows
+	PassesText  bool                // its own values may become dynamic SQL
+	IDsOf       []*catalog.Relation // those whose writers' ids it may read where their triggers have stored them
+	ShowsID     bool                // it may tell its client the transaction's id
 
 	ReadsCatalog  bool   // its own text reads a system relation
 	TableOID      bool   // its own text names the column tableoid
@@ -87,7 +90,7 @@ type State struct {
 
 // Any says whether the statement has to do with any of it, other than by a call, or a policy's or view's read of a setting.
 func (s State) Any() bool {
-	s.AsksServer, s.AsksSetting, s.Calls, s.Handles, s.Sorted = false, false, false, false, false
+	s.AsksServer, s.AsksSetting, s.Calls, s.Handles, s.Sorted, s.Volatile = false, false, false, false, false, false
 	return !reflect.ValueOf(&s).Elem().IsZero()
 }
 
@@ -145,6 +148,7 @@ func (a *analysis) stateInFunction(f *catalog.Function) {
 	l.Stays = l.Stays || keepsState(f)
 	l.HidesLack = l.HidesLack || f.CatchesUndefined()
 	l.Handles = l.Handles || anyHandler.MatchString(f.Source)
+	l.Volatile = l.Volatile || f.Volatile
 	l.Sorted = l.Sorted || f.Builtin && sorted.MatchString(f.Name) || !f.Builtin && f.Volatile && f.Language == "c" && f.Result != "trigger" && !unsorted.MatchString(f.Name)
 	l.Calls = l.Calls || !f.Builtin && (f.Language == "sql" || f.Language == "plpgsql")
 	switch {
@@ -269,6 +273,7 @@ func (a *analysis) readsSetting(name string) {
 func (a *analysis) dynamicSQL(b body) {
 	p := a.plan
 	p.State.FreeSQL = p.State.FreeSQL || b.freeSQL
+	a.seesPIDs = a.seesPIDs || b.opaque && quotesPIDs(strings.ToLower(strings.Join(b.strings, " ")))
 	for _, text := range b.strings {
 		p.State.Folds = p.State.Folds || isTimeWord(text)
 		if !b.opaque {

@@ -292,7 +292,7 @@ func (a *analysis) statement(s scope, tree *pg.Node) {
 		p.SessionState = p.SessionState || !s.own
 	case *pg.RefreshMatViewStmt:
 		if r := a.resolve(s, n.Relation); r != nil {
-			p.MayWrite = true
+			p.MayWrite, p.DiffsView = true, p.DiffsView || n.Concurrent
 			add(&p.Writes, r)
 			a.depend(s, r.Query, false)
 		}

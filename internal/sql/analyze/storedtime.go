@@ -13,6 +13,7 @@ type storedTime struct {
 	spells, statement bool
 	own               []*catalog.Relation // whose own code has a keyword that no store replaces
 
+	anyText           bool                // a function runs a text that cannot be known, and so counts as having a keyword
 	anywhere          bool                // code that has a keyword may run in any store
 	tables, defaulted []*catalog.Relation // those beside which such code runs, and those that have one in a default that IsSpelled
 }
@@ -23,6 +24,9 @@ func (c *Cache) KeywordOn(has func(*catalog.Relation) bool, defaults bool) bool 
 	stored := c.storedTime()
 	return stored.anywhere || slices.ContainsFunc(stored.tables, has) || defaults && slices.ContainsFunc(stored.defaulted, has)
 }
+
+// RunsAnyText says whether a function of the application runs a text that could have a keyword unseen.
+func (c *Cache) RunsAnyText() bool { return c.storedTime().anyText }
 
 // OwnClockOn is KeywordOn for the keywords that no store replaces.
 func (c *Cache) OwnClockOn(has func(*catalog.Relation) bool) bool {
@@ -37,6 +41,7 @@ func (c *Cache) findStoredTime() (found storedTime) {
 		if found.note(f.Uses) >= catalog.KeywordClock || f.Result != "trigger" && c.hasKeyword(f) {
 			found.add(c.namedBy(f))
 		}
+		found.anyText = found.anyText || f.Extension == "" && f.Language == "plpgsql" && runsDynamicSQL.MatchString(f.Source) && c.body(f).pieces == anyText
 		found.spells, found.statement = found.spells || spellsTime.MatchString(f.Source), found.statement || StatementTime.MatchString(f.Source)
 	}
 	for _, r := range c.catalog.Relations {

@@ -53,6 +53,7 @@ const (
 	TimeClock
 	Consults
 	SeenToWrite
+	DiffsView
 )
 
 func (t Traits) when(present bool) Traits {
@@ -77,7 +78,7 @@ func (p *Plan) Traits() Traits {
 		TimeInWords.when(p.Time.Words) | TimeCascades.when(p.Time.Cascades != nil) | TimeParses.when(p.Time.Parses) | TimeClock.when(p.Time.Clock) |
 		TimeInDefaults.when(p.Time.Defaults) | TimeSpells.when(p.Time.Spells) | TimeInKeyword.when(p.Time.Keyword) |
 		TimeInBlock.when(p.Time.Block) | TimeOfStatement.when(p.Time.Statement) |
-		Consults.when(len(p.Consults) > 0) | SeenToWrite.when(p.SeenToWrite.Load())
+		Consults.when(len(p.Consults) > 0) | SeenToWrite.when(p.SeenToWrite.Load()) | DiffsView.when(p.DiffsView)
 }
 
 // Only says whether the statement has no other traits than these.

@@ -68,6 +68,11 @@ func zeroTested(e *pg.A_Expr) *pg.Node {
 func (a *analysis) noteXmin(tree *pg.Node) {
 	l, p := &a.plan.State, a.plan
 	l.ShowsID = l.UsesOwnID() && (p.Kind == Select || a.xmin.idInQuery && (len(Results(tree)) > 0 || tree.GetCallStmt() != nil))
+	l.PassesText = a.xmin.passesText && a.xmin.takesText
+	l.ComputesSQL = p.Opaque && (l.ComputesSQL || a.cache.MayLeadToXmin(a.xmin.dynamic))
+	if l.ComputesSQL && (p.Commits || p.Kind == DDL) { // a check of what it has scanned would come too late
+		l.HidesXmin, a.xmin.quoted = true, a.xmin.dynamic
+	}
 	var tables []*catalog.Relation
 	switch view := tree.GetViewStmt().GetView(); {
 	case p.Kind == DDL && p.Inner != Select && view.GetRelpersistence() != "t" && view.GetSchemaname() != "pg_temp": // its uses will be seen

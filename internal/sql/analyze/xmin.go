@@ -17,6 +17,9 @@ type ownRows struct {
 	comparedWith                []string        // the names of columns
 	zeroTested                  []*pg.ColumnRef // in functions; see zeroTested
 	quoted                      []string        // the strings of those whose dynamic SQL may read it
+	dynamic                     []string        // the strings of all its stored code
+	takesText                   bool            // some function makes dynamic SQL of its parameters
+	passesText                  bool            // its own text gives a function values
 }
 
 func namesWriter(m message) bool {

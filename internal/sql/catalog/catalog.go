@@ -139,6 +139,7 @@ type Trigger struct {
 	Instead    bool
 	Deferrable bool
 	Function   *Function
+	Arguments  string // each with a comma after it
 	When       Dependencies
 }
 
@@ -188,6 +189,7 @@ type Function struct {
 	Arguments     string // as in CREATE FUNCTION
 	Result        string // likewise; empty for a procedure
 	Source        string
+	Definer       string       // its owner, if it runs as that role
 	Path          []string     // its own search_path; nil if it runs under the caller's
 	Sets          []string     // the names in its SET clauses
 	Resets        []string     `json:"-"` // see ResetsIn
@@ -257,6 +259,9 @@ func (c *Catalog) Functions(path []string, schema, name string) []*Function {
 	}
 	return found
 }
+
+// FunctionsNamed returns those of every schema.
+func (c *Catalog) FunctionsNamed(name string) []*Function { return c.functions[name] }
 
 // AllFunctions returns every function, by schema and name.
 func (c *Catalog) AllFunctions() []*Function {

@@ -109,7 +109,7 @@ SELECT json_build_object(
 
 'Triggers', (SELECT json_agg(x ORDER BY x.name) FROM (
     SELECT tgrelid::int8 AS relation, tgname AS name, tgtype AS type, tgattr::int2[] AS numbers,
-        tgdeferrable AS deferrable, tgfoid::int8 AS functionoid, tgqual::text AS tree
+        tgdeferrable AS deferrable, tgfoid::int8 AS functionoid, tgqual::text AS tree, replace(encode(tgargs, 'escape'), chr(92) || '000', ',') AS arguments
     FROM trig JOIN app ON app.oid = tgrelid WHERE NOT tgisinternal AND NOT ours AND tgenabled <> 'D') x),
 
 'ForeignKeys', (SELECT json_agg(x) FROM (
@@ -137,17 +137,17 @@ SELECT json_build_object(
         proconfig AS settings, seq.oids AS sequences,
         CASE WHEN NOT builtin THEN pg_get_function_arguments(p.oid) END AS arguments,
         CASE WHEN NOT builtin THEN pg_get_function_result(p.oid) END AS result,
-        CASE WHEN NOT builtin THEN prosrc END AS source,
+        CASE WHEN NOT builtin THEN prosrc END AS source, CASE WHEN prosecdef THEN pg_get_userbyid(proowner) END AS definer,
         CASE WHEN NOT builtin THEN concat(prosqlbody, proargdefaults,
             ' :funcid ' || a.aggtransfn::oid, ' :funcid ' || a.aggfinalfn::oid) END AS tree
     FROM pg_proc p JOIN pg_namespace n ON n.oid = pronamespace JOIN pg_language l ON l.oid = prolang
-    CROSS JOIN LATERAL (SELECT p.oid < 16384) b (builtin)
+    CROSS JOIN LATERAL (SELECT p.oid < 16384 OR (nspname, proname) = ('pg_catalog', 'pg_get_sequence_data')) b (builtin) -- see cleave.swap_sequence_data
     LEFT JOIN pg_aggregate a ON a.aggfnoid = p.oid
     LEFT JOIN seq ON (seq.classid, seq.objid) = ('pg_proc'::regclass, p.oid)
     LEFT JOIN pg_depend d ON (d.classid, d.objid, d.deptype) = ('pg_proc'::regclass, p.oid, 'e')
     LEFT JOIN pg_extension e ON e.oid = d.refobjid
     WHERE nspname <> 'cleave' AND nspname NOT LIKE 'pg\_temp\_%'
-        AND CASE WHEN builtin THEN 1 ELSE p.oid::int8 * 2 + 1 END IN (SELECT piece FROM wanted WHERE loaded)) x),
+        AND CASE WHEN p.oid < 16384 THEN 1 ELSE p.oid::int8 * 2 + 1 END IN (SELECT piece FROM wanted WHERE loaded)) x),
 
 'Timeless', (SELECT json_object_agg(t.oid, t.typname) FROM pg_type t LEFT JOIN pg_type e ON e.oid = t.typelem AND t.typcategory = 'A'
     WHERE coalesce(e.typcategory, t.typcategory) NOT IN ('A', 'C', 'D', 'R')),

@@ -11,3 +11,6 @@ var Files embed.FS
 
 // MuteEventTriggers keeps every event trigger from firing in a transaction, which must then be rolled back.
 const MuteEventTriggers = `DELETE FROM pg_event_trigger;`
+
+// NarrowPublications is the first half of cleave.narrow_publications, for before cleave has a table. It returns their OIDs.
+const NarrowPublications = `WITH narrowed AS (UPDATE pg_publication SET puballtables = false WHERE puballtables RETURNING oid) SELECT ARRAY(TABLE narrowed)`

@@ -67,7 +67,7 @@ func TestAnOpenTransactionCannotReadAnOldCopy(t *testing.T) {
 func TestAProcedureThatCommitsCannotReadAFrozenCopy(t *testing.T) {
 	source, _ := pair(t)
 	var token string
-	require.NoError(t, source.db.QueryRow(t.Context(), `SELECT token FROM cleave.meta`).Scan(&token))
+	require.NoError(t, source.db.QueryRow(t.Context(), `SELECT key FROM cleave.meta`).Scan(&token))
 	asRouter := `SELECT set_config('cleave.router', encode(sha256(convert_to(cleave.connection_name() || ' ` + token + `', 'UTF8')), 'hex'), false)`
 	reader := source.app(asRouter)
 	procedure := source.app(asRouter, `SET cleave.procedure = on`, `PREPARE cached AS TABLE orders`, `EXECUTE cached`)
@@ -126,6 +126,7 @@ func TestNoDirectClientDrawsBehindTheFence(t *testing.T) {
 	exec(t, idle, `SELECT nextval('customers_id_seq')`)
 	_, err := fence.Reopen(t.Context(), source.db, 1)
 	require.NoError(t, err)
+	require.NoError(t, fence.StandDown(t.Context(), source.db))
 	require.EqualValues(t, 1, number(t, source.db, body))
 
 	open := source.app(`BEGIN`, draw)
@@ -133,6 +134,7 @@ func TestNoDirectClientDrawsBehindTheFence(t *testing.T) {
 	_, err = open.Exec(t.Context(), draw)
 	require.Error(t, err)
 	require.EqualValues(t, 3, number(t, target.app(), draw))
+	require.NoError(t, fence.StandDown(t.Context(), source.db))
 	require.EqualValues(t, 1, number(t, source.db, body))
 }
 
@@ -263,15 +265,15 @@ func TestTheSchemaIsPrivateWhateverTheDefaultPrivileges(t *testing.T) {
 		return names
 	}
 
-	assert.Equal(t, []string{"epoch_1 SELECT", "schema_clock SELECT"}, names(`SELECT DISTINCT relname || ' ' || privilege_type FROM pg_class, aclexplode(relacl)
+	assert.Equal(t, []string{"any_fenced SELECT", "epoch_1 SELECT", "schema_clock SELECT"}, names(`SELECT DISTINCT relname || ' ' || privilege_type FROM pg_class, aclexplode(relacl)
 		WHERE relnamespace = 'cleave'::regnamespace AND grantee <> relowner`))
 	assert.Empty(t, names(`SELECT 'create' WHERE has_schema_privilege('other', 'cleave', 'CREATE')`))
 	// Any other function has only its caller's rights, is a trigger, or demands the router's token.
 	assert.Equal(t, []string{
 		"admit_last_value", "admit_setval", "admit_to_shell", "await_backend", "call_stack", "client", "client_query", "connection_name", "doom", "enable_own_triggers", "heed_warnings", "hide_parameters",
-		"is_broadcast", "is_maintaining", "is_relay", "is_router", "is_steady", "is_ungrouped_here", "last_disturbance", "last_insert", "last_lock_note",
-		"latest_place", "note_draw", "note_overtaken", "pass_gate", "pg_backend_pid", "pg_current_xact_id", "plans_for_ddl", "refuse", "refuse_partial_dump", "require_replayed",
-		"require_team", "row_versions", "sees_opening",
+		"is_as_planned", "is_broadcast", "is_maintaining", "is_relay", "is_router", "is_steady", "is_trial", "is_ungrouped_here", "last_disturbance", "last_insert", "last_lock_note",
+		"latest_place", "note_draw", "note_overtaken", "pass_gate", "pg_backend_pid", "pg_current_xact_id", "plans_ahead", "plans_for_ddl", "refuse", "refuse_partial_dump", "require_replayed",
+		"require_team", "row_versions", "sees_opening", "size_of_files",
 	}, names(`SELECT proname::text FROM pg_proc WHERE pronamespace = 'cleave'::regnamespace AND prosecdef
 		AND has_function_privilege('other', oid, 'EXECUTE') AND prorettype <> 'event_trigger'::regtype
 		AND pg_get_functiondef(oid) !~ 'require_token|key_action_call' ORDER BY proname`))
@@ -283,4 +285,33 @@ func TestTheSchemaIsPrivateWhateverTheDefaultPrivileges(t *testing.T) {
 	assert.Zero(t, number(t, app, `SELECT count(token) FROM cleave.meta`))
 	_, err = app.Exec(t.Context(), `SELECT cleave.grouping('guess')`)
 	assert.Equal(t, "42501", sqlstate.Of(err))
+}
+
+func TestAForetoldFlipDropsOnlyItsGroupsPlans(t *testing.T) {
+	source, target := pair(t)
+	require.NoError(t, fence.Foretell(t.Context(), source.db, 1))
+	require.NoError(t, fence.StandDown(t.Context(), source.db))
+	idle := source.app(`CREATE FUNCTION pg_temp.planned() RETURNS bigint LANGUAGE plpgsql IMMUTABLE AS 'BEGIN RETURN random() * 1e15; END'`,
+		`PREPARE other AS SELECT pg_temp.planned()`, `PREPARE own AS SELECT count(*) FROM orders`, `EXECUTE own`,
+		`PREPARE draw AS SELECT nextval('orders_id_seq'::text::regclass)`, `EXECUTE draw`)
+	before := number(t, idle, `EXECUTE other`)
+	source.raise()
+	refused(t, idle, `EXECUTE own`, `EXECUTE draw`)
+	_, err := fence.Reopen(t.Context(), source.db, 1)
+	require.NoError(t, err)
+	exec(t, idle, `EXECUTE own; EXECUTE draw`)
+	flip(source, target)
+	refused(t, idle, `EXECUTE own`)
+	require.Equal(t, before, number(t, idle, `EXECUTE other`))
+}
+
+func TestOnlyARoutersOwnQueriesArePlannedAheadInAFollower(t *testing.T) {
+	_, target := pair(t)
+	var token string
+	require.NoError(t, target.db.QueryRow(t.Context(), `SELECT token FROM cleave.meta`).Scan(&token))
+	conn := target.app(`SET cleave.pooled = on`,
+		`CREATE FUNCTION pg_temp.orders() RETURNS bigint LANGUAGE plpgsql IMMUTABLE AS 'BEGIN RETURN (SELECT count(*) FROM orders); END'`)
+	ahead := `SELECT cleave.plan_ahead('` + token + `'); `
+	exec(t, conn, ahead+`EXPLAIN TABLE orders`)
+	refused(t, conn, `TABLE orders`, `SET cleave.plans_ahead = on; TABLE orders`, ahead+`EXPLAIN SELECT pg_temp.orders()`)
 }

@@ -89,11 +89,32 @@ func Ready(ctx context.Context, db *pgxpool.Pool, group int) (*pgxpool.Conn, err
 			break
 		}
 	}
+	if err == nil {
+		_, err = conn.Exec(ctx, `SELECT cleave.rehearse_steps()`)
+	}
 	if err = cmp.Or(err, Rehearse(ctx, conn, group)); err != nil {
 		conn.Release()
 		return nil, err
 	}
 	return conn, nil
+}
+
+// Foretell says that a flip is about to be tried.
+func Foretell(ctx context.Context, source *pgxpool.Pool, group int) error {
+	err := Gently(ctx, source, "get ready for the flip", func(tx pgx.Tx) error {
+		_, err := tx.Exec(ctx, `SELECT cleave.foretell($1)`, group)
+		return err
+	})
+	if err == nil {
+		_, err = source.Exec(ctx, `SELECT cleave.touch()`)
+	}
+	return err
+}
+
+// StandDown undoes Foretell, if that was a while ago.
+func StandDown(ctx context.Context, db DB) error {
+	_, err := db.Exec(ctx, `SELECT cleave.stand_down()`)
+	return err
 }
 
 // Hold asks the routers to hold the group. It returns the attempt, which is the version that they must acknowledge.
@@ -131,7 +152,7 @@ func Raise(ctx context.Context, source DB, group int, attempt int64, wait time.D
 	return err
 }
 
-// Rehearse readies a connection for the steps of a stall. Raise undoes that, since it drops every plan.
+// Rehearse readies a connection for the steps of a stall. Raise undoes that for a large group, since it drops every plan.
 func Rehearse(ctx context.Context, db DB, group int) error {
 	_, err := db.Exec(ctx, `SELECT set_config('synchronous_commit', 'off', true), cleave.rehearse_flip($1)`, group)
 	return err

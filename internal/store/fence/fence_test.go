@@ -184,7 +184,7 @@ func TestFenceWaitsForOpenAndPreparedWriters(t *testing.T) {
 	refused(t, source.app(`SET cleave.epochs = '-1'`), writes...)
 	refused(t, writer, `TABLE orders`)
 	var proof string
-	require.NoError(t, source.db.QueryRow(t.Context(), `SELECT token FROM cleave.meta`).Scan(&proof))
+	require.NoError(t, source.db.QueryRow(t.Context(), `SELECT key FROM cleave.meta`).Scan(&proof))
 	exec(t, writer, `SELECT set_config('cleave.router', encode(sha256(convert_to(cleave.connection_name() || ' `+proof+`', 'UTF8')), 'hex'), false)`)
 	exec(t, writer, `TABLE orders`) // as a router, which finds out for itself whether the target has opened
 }
@@ -247,6 +247,15 @@ func TestDirectDDLIsNoticed(t *testing.T) {
 		exec(t, app, ddl)
 		require.Equal(t, before+2*int64(i+1), number(t, source.db, noticed), ddl)
 	}
+}
+
+func TestASurveyRewindsTheSchemaClock(t *testing.T) {
+	_, target := pair(t)
+	const ahead = `SELECT pg_sequence_last_value('cleave.schema_clock') - version FROM cleave.catalog`
+	target.app(`CREATE TABLE stray ()`)
+	require.Positive(t, number(t, target.db, ahead))
+	exec(t, target.db, `SELECT cleave.note_surveyed(ARRAY(SELECT at FROM cleave.strays), (SELECT version + 1 FROM cleave.catalog))`)
+	require.Zero(t, number(t, target.db, ahead))
 }
 
 func TestAutovacuumAnalyzesAPlaceholder(t *testing.T) {

@@ -47,7 +47,8 @@ func awaitHolders(ctx context.Context, db DB, what, kind string, tables []uint32
 	var open []string
 	var oldest, named string
 	for start := time.Now(); len(tables) > 0; {
-		if err := db.QueryRow(ctx, holdersSQL+kind, tables, open).Scan(&open, &oldest); err != nil || open == nil {
+		err := db.QueryRow(ctx, holdersSQL+kind, tables, open).Scan(&open, &oldest)
+		if timeIsUp := ctx.Err() != nil && oldest != ""; err != nil && !timeIsUp || open == nil {
 			return err
 		}
 		waited := time.Since(start)

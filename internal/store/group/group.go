@@ -139,9 +139,10 @@ const surveyPatience = 3 * time.Second
 func Places(ctx context.Context, stores *store.Set) map[int]Place {
 	ctx, cancel := context.WithTimeout(ctx, surveyPatience)
 	defer cancel()
-	grants := make([]*store.Grant, len(stores.All()))
+	all := stores.All()
+	grants := make([]*store.Grant, len(all))
 	var asking sync.WaitGroup
-	for i, s := range stores.All() {
+	for i, s := range all {
 		asking.Go(func() { grants[i], _ = s.Refresh(ctx) })
 	}
 	asking.Wait()
@@ -152,7 +153,7 @@ func Places(ctx context.Context, stores *store.Set) map[int]Place {
 		}
 		for _, a := range g.State.Authority {
 			if a.State != store.Follower && a.Epoch > places[a.Group].Epoch {
-				places[a.Group] = Place{stores.All()[i], a}
+				places[a.Group] = Place{all[i], a}
 			}
 		}
 	}

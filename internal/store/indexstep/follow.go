@@ -42,10 +42,12 @@ func FollowOwners(ctx context.Context, stores []*store.Store) error {
 
 // disputed returns the tables with an index that has failed in only some of the stores, by their roots.
 func disputed(ctx context.Context, stores []*store.Store) (tables []string, err error) {
+	ctx, cancel := context.WithTimeout(ctx, store.HoldLimit)
+	defer cancel()
 	type index struct{ table, name string }
 	failures := map[index]int{}
 	for _, at := range stores {
-		g, err := at.AwaitBriefly(ctx)
+		g, err := at.AwaitUp(ctx)
 		if err != nil {
 			return nil, err
 		}

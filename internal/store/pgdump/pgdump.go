@@ -75,10 +75,14 @@ func (a *Archive) fill(ctx context.Context, c *config.Cluster, first *store.Prim
 	if err != nil {
 		return err
 	}
+	password, err := store.Password(ctx, first.ConnConfig())
+	if err != nil {
+		return err
+	}
 	dump := a.command(ctx, nil, "pg_dump", append(options, "--dbname", address, "--no-password", "--format=custom", "--file", a.path("archive"),
 		"--no-sync", "--snapshot", snapshot, "--encoding", conn.PgConn().ParameterStatus("client_encoding"),
 		"--exclude-schema=cleave", "--no-subscriptions", "--no-tablespaces", "--lock-wait-timeout=10s")...)
-	dump.Env = append(dump.Env, "PGPASSWORD="+first.ConnConfig().Password, "PGOPTIONS=-c cleave.relay=on") // which may lock placeholders
+	dump.Env = append(dump.Env, "PGPASSWORD="+password, "PGOPTIONS=-c cleave.relay=on") // which may lock placeholders
 	if err := run(dump); err != nil {
 		return err
 	}

@@ -60,18 +60,21 @@ func (c *Conn) queueDefinitions(s *Settings) {
 }
 
 // suits says how little must change before a session can use the connection, from 1 to perfect, or 0 if it cannot.
-func (c *Conn) suits(s *Settings) int {
+func (c *Conn) suits(s *Settings, claim Claim) int {
 	if !maps.Equal(c.start, s.start) || c.Stray(s, c.home.isRead) != "" {
 		return 0
 	}
 	score := 1
-	if s.equal(c.settings) {
+	if c.aside == claim.isAside() {
 		score++
 	}
-	if c.hasCustom(s) { // which leaves the others to sessions that can use no other
+	if s.equal(c.settings) {
 		score += 2
+	}
+	if c.hasCustom(s) { // which leaves the others to sessions that can use no other
+		score += 4
 	}
 	return score
 }
 
-const perfect = 4
+const perfect = 8

@@ -44,6 +44,9 @@ const (
 	claims
 )
 
+// isAside is true of the work that keeps to a few connections of its own, since its statements take long to plan.
+func (c Claim) isAside() bool { return c == Aside || c == warming }
+
 // Conn is a lent connection.
 type Conn struct {
 	*wire.Conn
@@ -66,6 +69,7 @@ type Conn struct {
 	lentBy    *store.Store // nil while it is free
 	slot      *line        // nil while it is pinned
 	unpinned  bool
+	aside     bool   // its last claim was
 	defaults  string // the pool's, when it was opened
 	idleSince time.Time
 }
@@ -79,7 +83,7 @@ type Pools struct {
 	routers  int
 	budgets  sync.Map // a key with no user -> *budget
 	greeting wire.Query
-	token    string
+	token    func() string
 	isRead   func(setting string) bool
 	pools    sync.Map // key -> *pool
 	defaults sync.Map // user -> string
@@ -106,7 +110,7 @@ type pool struct {
 }
 
 // New returns pools that close idle connections until ctx ends. Each new connection runs greeting.
-func New(ctx context.Context, size int, greeting wire.Query, token string) *Pools {
+func New(ctx context.Context, size int, greeting wire.Query, token func() string) *Pools {
 	ps := &Pools{size: size, routers: 1, greeting: greeting, token: token, isRead: func(string) bool { return true }}
 	go func() {
 		for ctx.Err() == nil {
@@ -184,7 +188,7 @@ func (ps *Pools) Get(ctx context.Context, s *store.Store, login auth.Login, sett
 func (ps *Pools) GetFor(ctx context.Context, s *store.Store, login auth.Login, settings *Settings, claim Claim, group int) (*Conn, error) {
 	p := ps.pool(key{store: s, user: login.User, id: login.ID})
 	return ps.lend(ctx, party{p, group}, s, settings, claim, func() (*Conn, error) {
-		return ps.connection(ctx, p, s, login, settings, claim == Aside || claim == Joining) // others may wait for these
+		return ps.connection(ctx, p, s, login, settings, claim)
 	})
 }
 
@@ -203,7 +207,7 @@ func (ps *Pools) lend(ctx context.Context, to party, s *store.Store, settings *S
 		slot.give()
 		return nil, err
 	}
-	c.slot, c.lentBy = slot, s
+	c.slot, c.lentBy, c.aside = slot, s, claim.isAside()
 	s.Lend(1)
 	if err := c.Use(settings); err != nil {
 		c.Release()
@@ -212,14 +216,15 @@ func (ps *Pools) lend(ctx context.Context, to party, s *store.Store, settings *S
 	return c, nil
 }
 
-func (ps *Pools) connection(ctx context.Context, p *pool, s *store.Store, login auth.Login, settings *Settings, urgent bool) (*Conn, error) {
+func (ps *Pools) connection(ctx context.Context, p *pool, s *store.Store, login auth.Login, settings *Settings, claim Claim) (*Conn, error) {
+	urgent := claim == Aside || claim == Joining // others may wait for these
 	for {
 		g, err := s.AwaitBriefly(ctx)
 		if err != nil {
 			return nil, err
 		}
 		defaults := ps.defaultsOf(login, g)
-		c, err := p.get(ctx, urgent, func(c *Conn) int { return c.suits(settings) }, func() (*Conn, error) {
+		c, err := p.get(ctx, urgent, func(c *Conn) int { return c.suits(settings, claim) }, func() (*Conn, error) {
 			if p.count() > 2*ps.size { // the free ones suit nobody who is waiting
 				p.closeOldest()
 			}
@@ -264,7 +269,7 @@ func (ps *Pools) adopt(p *pool, sp *spare, start map[string]string) (*Conn, erro
 		return nil, err
 	}
 	if g := s.Last(); g == nil || !g.State.Watched { // so cleave's user is no superuser
-		c.Mask = masking(ps.token)
+		c.Mask = ps.mask
 	}
 	c.keepAwake()
 	return c, nil
@@ -296,7 +301,7 @@ func (c *Conn) Release() {
 	} else {
 		c.unpinned = false
 		c.keepAwake()
-		c.home.put(c)
+		c.home.takeBack(c)
 	}
 	if slot != nil {
 		slot.give()

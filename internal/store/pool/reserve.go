@@ -12,6 +12,9 @@ import (
 const (
 	reserveEvery = time.Second
 	maxReserve   = 32
+
+	// LeastReserve is enough for work that keeps no connection for long. A rush would take any more too, and find them cold.
+	LeastReserve = 12
 )
 
 // Reserve keeps about as many of a user's connections open to a follower as to the owner, so that the work that a flip
@@ -22,7 +25,8 @@ func (ps *Pools) Reserve(owner, follower *store.Store, login auth.Login) bool {
 	if last != nil && time.Since(*last) < reserveEvery || !g.Valid() || !p.reserved.CompareAndSwap(last, new(time.Now())) {
 		return false
 	}
-	wanted := min(ps.pool(key{store: owner, user: login.User, id: login.ID}).count(), ps.size, maxReserve)
+	used := ps.pool(key{store: owner, user: login.User, id: login.ID})
+	wanted := min(used.count(), max(used.inTransactions(), LeastReserve), ps.size, maxReserve)
 	defaults := ps.defaultsOf(login, g)
 	p.keep(wanted, func(c *Conn) bool { return c.Primary == g.Primary && c.defaults == defaults })
 	go func() {
@@ -42,6 +46,12 @@ func (ps *Pools) Busy(s *store.Store, login auth.Login, claim Claim) bool {
 	p := ps.pool(key{store: s, user: login.User, id: login.ID})
 	_, room := p.budget.slots[claim].lent(p)
 	return !room
+}
+
+func (p *pool) inTransactions() int {
+	starting, _ := p.budget.slots[Starting].lent(p)
+	joining, _ := p.budget.slots[Joining].lent(p)
+	return starting + joining
 }
 
 // count is how many connections the pool has, lent or free.

@@ -18,7 +18,7 @@ func TestWarmingKeepsNobodyFromASmallPool(t *testing.T) {
 	require.NoError(t, err)
 	t.Cleanup(stores.Close)
 	const size = 1
-	pools, at := pool.New(t.Context(), size, wire.Query{SQL: "SELECT"}, c.Secret.Token()), stores.First()
+	pools, at := pool.New(t.Context(), size, wire.Query{SQL: "SELECT"}, c.Token), stores.First()
 	login, settings := auth.Login{User: pgtest.User, Superuser: true}, pool.NewSettings(nil)
 	borrow := func(claims ...pool.Claim) {
 		for _, claim := range claims {

@@ -96,35 +96,45 @@ func Assignments(values map[string]string, local bool) []wire.Query {
 
 // Use gives a connection that is in no transaction exactly these settings.
 func (c *Conn) Use(s *Settings) error {
-	settled := s.equal(c.settings)
-	if settled && c.hasCustom(s) {
+	switch {
+	case !s.equal(c.settings):
+		c.QueueReset(s)
+	case !c.hasCustom(s):
+		c.queueDefinitions(s)
+	default:
 		c.Scope = s.scope
 		return nil
 	}
-	if !settled {
-		c.Unsettle()
-		c.Scope = ""
-		c.QueueSilent(&wire.Query{SQL: `SET SESSION AUTHORIZATION DEFAULT`})
-		c.QueueSilent(&wire.Query{SQL: `RESET ROLE`})
-		c.QueueSilent(&wire.Query{SQL: `RESET ALL`})
-		c.Encoding, _ = c.Defaults.Value("client_encoding")
-		c.QueueProof()
-		c.QueueSilent(&HideParameters)
-	}
-	if c.queueDefinitions(s); !settled {
-		for _, q := range Assignments(s.values, false) {
-			c.QueueSilent(&q)
-		}
-	}
 	c.QueueSync()
-	if _, err := c.Receive(nil, nil); err != nil {
-		return err
+	_, err := c.Receive(nil, nil)
+	if err == nil {
+		c.settle(s)
 	}
+	return err
+}
+
+// QueueReset is Use at the end of the caller's pipeline. It returns what must follow if that succeeds.
+func (c *Conn) QueueReset(s *Settings) (settled func()) {
+	c.Unsettle()
+	c.Scope = ""
+	c.QueueSilent(&wire.Query{SQL: `SET SESSION AUTHORIZATION DEFAULT`})
+	c.QueueSilent(&wire.Query{SQL: `RESET ROLE`})
+	c.QueueSilent(&wire.Query{SQL: `RESET ALL`})
+	c.Encoding, _ = c.Defaults.Value("client_encoding")
+	c.QueueProof()
+	c.QueueSilent(&HideParameters)
+	c.queueDefinitions(s)
+	for _, q := range Assignments(s.values, false) {
+		c.QueueSilent(&q)
+	}
+	return func() { c.settle(s) }
+}
+
+func (c *Conn) settle(s *Settings) {
 	for _, name := range s.custom {
 		c.custom[name] = true
 	}
 	c.settings, c.Scope = s, s.scope
-	return nil
 }
 
 // UseUnder sets them afresh if the catalog has changed since its last use. A statement that the change overtook may have run

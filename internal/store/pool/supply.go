@@ -1,6 +1,7 @@
 package pool
 
 import (
+	"cmp"
 	"context"
 	"slices"
 	"sync"
@@ -16,30 +17,69 @@ type supply struct {
 	idle    []*Conn // the most recently used last
 	waiting []waiter
 	dials   int
+
+	dialed, returned time.Time   // when a connection last was
+	reminder         *time.Timer // is set while waiters wait for the pace
+}
+
+// A new backend costs its store as much as a few hundred short transactions. After a stall, a login for each that has waited would
+// slow all of them, and so call for more logins. So while connections keep coming back, a pool grows at a slow pace.
+const (
+	growEvery   = 50 * time.Millisecond
+	turnover    = 10 * time.Millisecond  // if none has come back for this long, it opens one after another
+	tooFewAfter = 250 * time.Millisecond // and after such a wait, as many at once as it may
+)
+
+// mayDial says whether a further connection is to be opened now for those who wait. If it is to be later, it sees to that.
+func (s *supply) mayDial() bool {
+	if s.dials >= min(len(s.waiting), s.maxDials) {
+		return false
+	}
+	now := time.Now()
+	if s.dials == 0 && (now.Sub(s.dialed) >= growEvery || now.Sub(s.returned) >= turnover) ||
+		slices.ContainsFunc(s.waiting, func(w waiter) bool { return now.Sub(w.since) >= tooFewAfter }) {
+		return true
+	}
+	s.remind()
+	return false
+}
+
+func (s *supply) remind() {
+	if s.reminder == nil {
+		s.reminder = time.AfterFunc(turnover, func() {
+			s.mu.Lock()
+			defer s.mu.Unlock()
+			s.reminder = nil
+			s.rouse()
+		})
+	}
 }
 
 type waiter struct {
 	given  chan *Conn      // nil asks it to try again
 	suits  func(*Conn) int // see Conn.suits
 	urgent bool
+	since  time.Time
 }
 
 // get serves an urgent waiter ahead of the others.
 func (s *supply) get(ctx context.Context, urgent bool, suits func(*Conn) int, dial func() (*Conn, error)) (c *Conn, err error) {
-	for c == nil && err == nil {
+	for since := (time.Time{}); c == nil && err == nil; {
 		s.mu.Lock()
 		if c = s.pop(suits); c != nil {
 			s.mu.Unlock()
 			break
 		}
 		mine, failed := make(chan *Conn, 1), make(chan error, 1)
+		since = cmp.Or(since, time.Now())
 		place := len(s.waiting)
 		if first := slices.IndexFunc(s.waiting, func(w waiter) bool { return !w.urgent }); urgent && first >= 0 {
 			place = first
 		}
-		if s.waiting = slices.Insert(s.waiting, place, waiter{mine, suits, urgent}); s.dials < min(len(s.waiting), s.maxDials) {
-			s.dials++
+		if s.waiting = slices.Insert(s.waiting, place, waiter{mine, suits, urgent, since}); s.mayDial() {
+			s.dials, s.dialed = s.dials+1, time.Now()
 			go s.open(dial, failed)
+			s.remind()
 		}
 		s.mu.Unlock()
 		select {
@@ -71,7 +111,7 @@ func (s *supply) open(dial func() (*Conn, error), failed chan<- error) {
 
 // rouse has the last waiter open a connection, if too few are on their way.
 func (s *supply) rouse() {
-	if last := len(s.waiting) - 1; s.dials <= last && s.dials < s.maxDials {
+	if last := len(s.waiting) - 1; s.mayDial() {
 		s.waiting[last].given <- nil
 		s.waiting = s.waiting[:last]
 	}
@@ -92,13 +132,28 @@ func (s *supply) leave(mine chan *Conn) {
 func (s *supply) put(c *Conn) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
+	s.offer(c)
+}
+
+// takeBack is put for a connection that has been used.
+func (s *supply) takeBack(c *Conn) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.offer(c) {
+		s.returned = time.Now()
+	}
+}
+
+// offer says whether a waiter has taken the connection.
+func (s *supply) offer(c *Conn) bool {
 	if i := slices.IndexFunc(s.waiting, func(w waiter) bool { return w.suits(c) > 0 }); i >= 0 {
 		s.waiting[i].given <- c
 		s.waiting = slices.Delete(s.waiting, i, i+1)
-		return
+		return true
 	}
 	c.idleSince = time.Now()
 	s.idle = append(s.idle, c)
+	return false
 }
 
 func (s *supply) pop(suits func(*Conn) int) *Conn {

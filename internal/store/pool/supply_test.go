@@ -79,3 +79,30 @@ func TestEveryWaiterHearsThatTheStoreRefuses(t *testing.T) {
 		require.Zero(t, s.dials)
 	})
 }
+
+func TestPoolGrowsSlowlyWhileConnectionsComeBack(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		opened := func(keep time.Duration) int32 {
+			s := supply{maxDials: 8}
+			s.put(&Conn{})
+			var dials atomic.Int32
+			var crowd sync.WaitGroup
+			for range 100 {
+				crowd.Go(func() {
+					c, _ := s.get(t.Context(), false, anyConn, func() (*Conn, error) {
+						dials.Add(1)
+						time.Sleep(10 * time.Millisecond)
+						return &Conn{}, nil
+					})
+					time.Sleep(keep)
+					s.takeBack(c)
+				})
+			}
+			time.Sleep(time.Second / 2)
+			defer crowd.Wait()
+			return dials.Load()
+		}
+		assert.LessOrEqual(t, opened(time.Millisecond), int32(2))
+		assert.EqualValues(t, 99, opened(time.Minute), "those who keep theirs must all have one soon")
+	})
+}

@@ -14,7 +14,9 @@ CREATE TABLE cleave.meta (
     first   boolean NOT NULL,            -- defines the groups, and owns the tables that are in none
     seeded  boolean NOT NULL,            -- has the application's schema, and takes part in DDL
     stamp   text    NOT NULL DEFAULT '', -- a seeded store's, as on the first store's roll
-    drift   text[]  DEFAULT '{}'         -- how an upgrade found its schema to differ from the first store's; null until compared
+    drift   text[]  DEFAULT '{}',        -- how an upgrade found its schema to differ from the first store's; null until compared
+    other_token text,                    -- accepted too, while the secret is being changed
+    key     text    NOT NULL DEFAULT gen_random_uuid() -- signs what a session may see and must not forge; it outlasts a secret
 );
 
 -- The first store lists each other store before it seeds it. See roll.go.
@@ -28,7 +30,8 @@ CREATE TABLE cleave.roll (
 CREATE TABLE cleave.catalog (
     version bigint NOT NULL,
     polled  numeric,                     -- the schema's digest at the last poll, if there has been one
-    regroupings bigint NOT NULL DEFAULT 0 -- how many of the latest versions have changed only groups or key triggers
+    regroupings bigint NOT NULL DEFAULT 0, -- how many of the latest versions have changed only groups or key triggers
+    altered jsonb                        -- see cleave.note_altered
 );
 INSERT INTO cleave.catalog VALUES (1);
 
@@ -87,6 +90,7 @@ BEGIN
         'version', m.version,
         'catalog', (SELECT version FROM cleave.catalog),
         'schema', (SELECT version - regroupings FROM cleave.catalog),
+        'altered', (SELECT altered FROM cleave.catalog),
         'era', (SELECT last_value FROM cleave.era),
         'flushed', pg_current_wal_flush_lsn() - '0/0',
         'seeded', m.seeded,
@@ -101,6 +105,7 @@ BEGIN
         'defaults', (SELECT md5(setconfig::text) FROM pg_db_role_setting WHERE (setdatabase, setrole) = (0, 0) AND NOT m.first),
         'authority', CASE WHEN m.version <> known THEN (
             SELECT json_agg(json_build_object('group', group_id, 'epoch', epoch, 'state', state, 'peer', peer,
+                'imminent', (group_id, epoch) IN (SELECT i.group_id, i.epoch FROM cleave.imminent i),
                 'evicting', evicting AND state <> 'owner' AND state <> 'follower'))
             FROM cleave.authority) END,
         'marks', CASE WHEN m.version <> known THEN (
@@ -113,8 +118,11 @@ END $$;
 -- Under a caller's enable_seqscan = off its plan would look so dear that PostgreSQL compiled it at every call.
 CREATE FUNCTION cleave.require_token(given text) RETURNS void LANGUAGE plpgsql STABLE SECURITY DEFINER
 SET search_path = pg_catalog, pg_temp SET jit = off AS $$
+DECLARE
+    tokens text[];
 BEGIN
-    IF given IS DISTINCT FROM (SELECT token FROM cleave.meta) THEN
+    tokens := (SELECT ARRAY[token, other_token] FROM cleave.meta); -- with no parameter, it is planned once
+    IF (given = ANY (tokens)) IS NOT TRUE THEN
         RAISE insufficient_privilege USING MESSAGE = 'only a cleave router may call this function';
     END IF;
 END $$;

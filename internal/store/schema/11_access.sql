@@ -8,7 +8,7 @@ DECLARE
     statement text := (SELECT CASE
             WHEN relkind IN ('r', 'p') AND NOT relrowsecurity THEN format('ALTER TABLE %s ENABLE ROW LEVEL SECURITY', oid::regclass)
             WHEN relkind = 'v' AND reloptions IS NULL THEN format('ALTER VIEW %s SET (security_invoker)', oid::regclass)
-            WHEN relkind = 'S' AND relname ~ '^(era|last_\w+|schema_clock|epoch_\d+|outbox_\d+_slot)$'
+            WHEN relkind = 'S' AND relname ~ '^(era|last_\w+|schema_clock|any_fenced|epoch_\d+|outbox_\d+_slot)$'
                 THEN format('ALTER SEQUENCE %s INCREMENT 9223372036854775807 MAXVALUE 4611686018427387904', oid::regclass)
         END FROM pg_class WHERE oid = rel);
 BEGIN
@@ -26,7 +26,7 @@ BEGIN
         SELECT format('REVOKE %s ON %s FROM %s', privilege_type, oid::regclass, CASE grantee WHEN 0 THEN 'PUBLIC' ELSE grantee::regrole::text END)
         FROM pg_class, aclexplode(relacl) WHERE relnamespace = 'cleave'::regnamespace AND grantee <> relowner
             AND grantee IN (SELECT (aclexplode(defaclacl)).grantee FROM pg_default_acl WHERE defaclobjtype <> 'f')
-            AND NOT (relname ~ '^(epoch_|schema_clock)' AND grantee = 0 AND privilege_type = 'SELECT')
+            AND NOT (relname ~ '^(epoch_|schema_clock|any_fenced)' AND grantee = 0 AND privilege_type = 'SELECT')
         UNION
         SELECT format('REVOKE ALL ON ROUTINE %s FROM %s', oid::regprocedure, grantee::regrole)
         FROM pg_proc, aclexplode(proacl) WHERE pronamespace = 'cleave'::regnamespace AND grantee NOT IN (0, proowner)
@@ -53,10 +53,10 @@ CREATE FUNCTION cleave.connection_name() RETURNS text LANGUAGE sql STABLE SECURI
     SELECT concat_ws(' ', 'connection', pid, extract(epoch FROM backend_start)) FROM pg_stat_get_activity(pg_backend_pid())
 $$;
 
--- A router sets cleave.router to a digest of the connection's name and the token. The application can read it there,
+-- A router sets cleave.router to a digest of the connection's name and the store's key. The application can read it there,
 -- and it is of no use anywhere else.
 CREATE FUNCTION cleave.is_router() RETURNS boolean LANGUAGE sql STABLE SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
-    SELECT coalesce(current_setting('cleave.router', true) = encode(sha256(convert_to(cleave.connection_name() || ' ' || token, 'UTF8')), 'hex'), false)
+    SELECT coalesce(current_setting('cleave.router', true) = encode(sha256(convert_to(cleave.connection_name() || ' ' || key, 'UTF8')), 'hex'), false)
     FROM cleave.meta
 $$;
 

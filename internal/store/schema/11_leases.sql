@@ -26,7 +26,17 @@ BEGIN
     END IF;
 END $$;
 
-REVOKE EXECUTE ON PROCEDURE cleave.renew FROM PUBLIC;
+-- The same for the leases of many routers that have nothing new to say. See extend.go.
+CREATE PROCEDURE cleave.extend(reads int, routers text[], known bigint, OUT extended text[], OUT state json) LANGUAGE plpgsql AS $$
+BEGIN
+    WITH beaten AS (
+        UPDATE cleave.leases SET beat = DEFAULT
+        WHERE router = ANY (ARRAY(SELECT router FROM cleave.leases WHERE router = ANY ((SELECT routers)::text[]) FOR UPDATE SKIP LOCKED)) RETURNING router)
+    SELECT pg_catalog.array_agg(router) INTO extended FROM beaten;
+    CALL cleave.renew(reads, NULL, NULL, NULL, known, state);
+END $$;
+
+REVOKE EXECUTE ON PROCEDURE cleave.renew, cleave.extend FROM PUBLIC;
 
 -- While any snapshot is old, no VACUUM can remove the versions that renewals leave, and each renewal has to step over its router's.
 -- No old snapshot reads the leases, so they move to a new file.

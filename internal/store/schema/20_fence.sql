@@ -16,12 +16,12 @@ BEGIN
 END $$;
 
 -- The value of cleave.ddl that is good for one transaction, or else for one connection. The application's own code can
--- read the setting while its DDL runs, so that must not be the token itself.
+-- read the setting while its DDL runs, so that must not be the key itself.
 CREATE FUNCTION cleave.broadcast_proof(local boolean) RETURNS text LANGUAGE plpgsql STABLE
 SET search_path = pg_catalog, pg_temp SET plan_cache_mode = force_generic_plan SET jit = off AS $$
 BEGIN
     RETURN (SELECT encode(sha256(convert_to(concat_ws(' ', local, pg_backend_pid(),
-        extract(epoch FROM CASE WHEN local THEN CURRENT_TIMESTAMP ELSE (SELECT backend_start FROM pg_stat_get_activity(pg_backend_pid())) END), token), 'UTF8')), 'hex')
+        extract(epoch FROM CASE WHEN local THEN CURRENT_TIMESTAMP ELSE (SELECT backend_start FROM pg_stat_get_activity(pg_backend_pid())) END), key), 'UTF8')), 'hex')
     FROM cleave.meta);
 END $$;
 REVOKE ALL ON FUNCTION cleave.broadcast_proof FROM PUBLIC;
@@ -205,7 +205,7 @@ BEGIN
 END $$;
 
 -- The read guard. Each guarded table has a statistics object on this call, and the planner folds it whenever it plans a
--- scan of the table, because it is declared immutable. It is not: cleave.drop_plans sees to that. A frozen copy is
+-- scan of the table, because it is declared immutable. It is not: cleave.drop_plans_on sees to that. A frozen copy is
 -- for routers only, since no other client can tell whether the target has opened. Nor can a procedure that commits.
 CREATE FUNCTION cleave.seal(grp int) RETURNS int LANGUAGE plpgsql IMMUTABLE AS $$
 BEGIN
@@ -215,7 +215,7 @@ BEGIN
     THEN
         RETURN grp;
     END IF;
-    IF (cleave.is_relay() OR cleave.plans_for_ddl(cleave.call_stack()) OR cleave.alters_shell()) IS NOT TRUE THEN
+    IF (cleave.is_relay() OR cleave.plans_ahead(cleave.call_stack()) OR cleave.plans_for_ddl(cleave.call_stack()) OR cleave.alters_shell() OR cleave.is_trial()) IS NOT TRUE THEN
         PERFORM cleave.refuse(grp);
     END IF;
     RETURN grp;

@@ -3,8 +3,10 @@
 -- A step sets the epoch sequence before it commits, and a rollback or a crash does not take that back. So the
 -- sequence can be one step ahead of the row, and each step allows for that.
 
-CREATE FUNCTION cleave.set_epoch(grp int, value bigint) RETURNS bigint LANGUAGE sql
-RETURN setval(('cleave.epoch_' || grp::text)::regclass, value);
+CREATE FUNCTION cleave.set_epoch(grp int, value bigint) RETURNS bigint LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
+BEGIN
+    RETURN cleave.set_sequence(('cleave.epoch_' || grp::text)::regclass, value, true);
+END $$;
 
 -- Starts the store's record of a group, unless it has one.
 CREATE FUNCTION cleave.enrol(grp int, owned boolean) RETURNS void LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
@@ -80,7 +82,7 @@ BEGIN
     IF at_epoch IS NULL OR cleave.epoch(grp) <> at_epoch THEN
         RETURN false;
     END IF;
-    PERFORM cleave.set_epoch(grp, -at_epoch), cleave.guard_nextval(true); -- which drops every plan
+    PERFORM cleave.set_epoch(grp, -at_epoch), cleave.guard_nextval(), cleave.flag_fences(), cleave.drop_plans_on(grp);
     UPDATE cleave.authority SET sequences = cleave.sequence_values(grp) WHERE group_id = grp;
     RETURN true;
 END $$;
@@ -119,6 +121,11 @@ BEGIN
     PERFORM cleave.run_own_ddl(format('ALTER SEQUENCE %s CACHE %s', seq, (SELECT seqcache FROM pg_sequence WHERE seqrelid = seq)));
 END $$;
 
+CREATE FUNCTION cleave.any_stays() RETURNS boolean LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
+BEGIN
+    RETURN CASE WHEN pg_try_advisory_lock(1668050486, 0) THEN NOT pg_advisory_unlock(1668050486, 0) ELSE true END;
+END $$;
+
 -- Returns the values of the group's sequences, beyond which this store gives none. A transaction from before the fence may not have heard of
 -- cleave.guard_nextval. If there is one that no router will confirm (a direct client's, or see cleave.stay), they are used up at once, which
 -- costs a file for each. If that would take too long, because they are many or someone has read their values and is still open, the direct
@@ -126,7 +133,7 @@ END $$;
 CREATE FUNCTION cleave.close_sequences(grp int, OUT sequences jsonb) LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp SET lock_timeout = '50ms' AS $$
 DECLARE
     unaware int[] := ARRAY(SELECT pid FROM cleave.direct_clients() client JOIN pg_locks ON pid = client AND locktype = 'virtualxid');
-    staying boolean := EXISTS (SELECT FROM pg_locks WHERE locktype = 'advisory' AND classid = 1668050486 AND objid = 0);
+    staying boolean := cleave.any_stays();
     at_once pg_sequence[];
     seq     oid;
     until   timestamptz := clock_timestamp() + interval '50 ms';
@@ -158,7 +165,8 @@ END $$;
 CREATE FUNCTION cleave.hand_over(grp int, of_attempt bigint) RETURNS jsonb LANGUAGE plpgsql
 SET search_path = pg_catalog, pg_temp SET plan_cache_mode = force_generic_plan SET jit = off AS $$
 DECLARE
-    a cleave.authority;
+    a      cleave.authority;
+    direct boolean;
 BEGIN
     SELECT * INTO a FROM cleave.authority WHERE group_id = grp AND state = 'fenced' AND attempt = of_attempt FOR UPDATE;
     IF NOT FOUND OR cleave.epoch(grp) <> -a.epoch OR EXISTS (SELECT FROM cleave.strays WHERE doubt IS NULL) OR EXISTS (SELECT FROM cleave.lockers(grp))
@@ -166,8 +174,9 @@ BEGIN
     THEN
         RETURN NULL;
     END IF;
-    PERFORM cleave.evict_readers(grp), cleave.depart(grp);
-    UPDATE cleave.authority SET state = 'handed', sequences = cleave.close_sequences(grp)
+    direct := EXISTS (SELECT FROM cleave.direct_clients()); -- each look at the locks takes over a millisecond
+    PERFORM CASE WHEN direct THEN cleave.evict_readers(grp) END, cleave.depart(grp);
+    UPDATE cleave.authority SET state = 'handed', sequences = CASE WHEN direct OR cleave.any_stays() THEN cleave.close_sequences(grp) ELSE cleave.sequence_values(grp) END
     WHERE group_id = grp RETURNING sequences INTO a.sequences;
     PERFORM cleave.touch();
     RETURN a.sequences;
@@ -179,6 +188,18 @@ SET search_path = pg_catalog, pg_temp SET plan_cache_mode = force_generic_plan S
 BEGIN
     PERFORM FROM cleave.lockers(grp);
     PERFORM cleave.is_drawn_from(grp, '{}'), cleave.depart(-1);
+    RAISE SQLSTATE 'CL021';
+EXCEPTION WHEN SQLSTATE 'CL021' THEN
+    NULL;
+END $$;
+
+-- Takes a backend through the rest of their code, for no group.
+CREATE FUNCTION cleave.rehearse_steps() RETURNS void LANGUAGE plpgsql
+SET search_path = pg_catalog, pg_temp SET plan_cache_mode = force_generic_plan SET jit = off AS $$
+BEGIN
+    PERFORM cleave.fence(-1, 0, 0), cleave.await_lockers(-1, NULL, false), cleave.drop_plans_on(-1), cleave.set_sequence(NULL, 0, true),
+        cleave.hand_over(-1, 0), cleave.evict_readers(-1), cleave.close_sequences(-1), cleave.take_over(-1, 0, NULL), cleave.begin_feeds(-1)
+    FROM cleave.nextval_body;
     RAISE SQLSTATE 'CL021';
 EXCEPTION WHEN SQLSTATE 'CL021' THEN
     NULL;
@@ -196,7 +217,7 @@ BEGIN
             a.epoch := cleave.set_epoch(grp, a.epoch + 1);
         END IF;
         UPDATE cleave.authority SET state = 'owner', epoch = a.epoch WHERE group_id = grp;
-        PERFORM cleave.touch(), cleave.guard_nextval(false);
+        PERFORM cleave.touch(), cleave.flag_fences();
     END IF;
     RETURN QUERY SELECT * FROM cleave.authority WHERE group_id = grp;
 END $$;
@@ -239,7 +260,7 @@ BEGIN
         UPDATE cleave.departures SET version = (SELECT version FROM cleave.meta) WHERE group_id = grp AND version = 9223372036854775807;
         PERFORM pg_terminate_backend(pid) FROM cleave.lockers(grp) WHERE mode = 'RowShareLock'; -- in a statement that will end too late to be refused
         PERFORM cleave.exhaust_sequences();
-        PERFORM cleave.drop_plans(), cleave.guard_nextval(false);
+        PERFORM cleave.flag_fences(), cleave.drop_plans_on(grp);
     END IF;
 END $$;
 
@@ -257,4 +278,4 @@ BEGIN
 END $$;
 
 REVOKE ALL ON FUNCTION cleave.set_epoch, cleave.enrol, cleave.hold, cleave.evict_writers, cleave.end_holders, cleave.fence, cleave.uncalled_value, cleave.sequence_values(int), cleave.hand_over,
-    cleave.rehearse_flip, cleave.is_drawn_from, cleave.close_sequences, cleave.reopen, cleave.evict_relay, cleave.take_over, cleave.retire_copy, cleave.drop_plans, cleave.evict_readers FROM PUBLIC;
+    cleave.rehearse_flip, cleave.rehearse_steps, cleave.is_drawn_from, cleave.any_stays, cleave.close_sequences, cleave.reopen, cleave.evict_relay, cleave.take_over, cleave.retire_copy, cleave.drop_plans, cleave.evict_readers FROM PUBLIC;

@@ -187,9 +187,9 @@ BEGIN
 END $$;
 
 -- From version 17 a superuser can switch event triggers off, and with them all that keeps the stores and a move in step with DDL.
-CREATE FUNCTION cleave.require_event_triggers() RETURNS void LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
+CREATE FUNCTION cleave.require_event_triggers() RETURNS void LANGUAGE plpgsql STABLE SET search_path = pg_catalog, pg_temp AS $$
 BEGIN
-    IF current_setting('event_triggers', true) = 'off' AND EXISTS (SELECT FROM cleave.split) THEN
+    IF current_setting('event_triggers', true) = 'off' THEN
         RAISE feature_not_supported USING MESSAGE = 'cannot change the schema while event_triggers is off, since the database is in several stores',
             HINT = 'To keep your own event triggers quiet, set session_replication_role to replica.';
     END IF;
@@ -208,7 +208,7 @@ BEGIN
     ELSIF cleave.is_broadcast() AND NOT cleave.is_watched() THEN
         PERFORM cleave.require_owning_team();
     END IF;
-    PERFORM cleave.require_event_triggers() WHERE cleave.is_broadcast();
+    PERFORM cleave.require_event_triggers() WHERE cleave.is_broadcast() AND cleave.is_split();
     scope := cleave.ddl_scope();
     PERFORM cleave.silence_event_triggers(), cleave.refresh_members(scope);
     PERFORM cleave.repair(relation) FROM cleave.in_disrepair(scope) relation;

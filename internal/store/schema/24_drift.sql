@@ -23,11 +23,13 @@ BEGIN
     RETURN surveyed + 1;
 END $$;
 
--- The version tells a router that its catalog lacks the survey.
-CREATE FUNCTION cleave.note_surveyed(made timestamptz[], shown_at bigint) RETURNS void LANGUAGE sql SET search_path = pg_catalog, pg_temp AS $$
+-- The version tells a router that its catalog lacks the survey. cleave.traces finds nothing until the clock is rewound.
+CREATE FUNCTION cleave.note_surveyed(made timestamptz[], shown_at bigint) RETURNS void LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
+BEGIN
     UPDATE cleave.catalog SET version = shown_at WHERE version < shown_at;
     UPDATE cleave.strays SET surveyed = true WHERE at = ANY (made);
-$$;
+    PERFORM cleave.rewind_schema_clock();
+END $$;
 
 -- The catalog's version for a statement that has locked its tables, or 0 if DDL may have changed one, or a view, function or type, since the last survey.
 CREATE FUNCTION cleave.version_for(tables text[]) RETURNS bigint LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp SET jit = off AS $$

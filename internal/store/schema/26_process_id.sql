@@ -16,3 +16,10 @@ BEGIN
     END IF;
     RETURN pg_backend_pid();
 END $$;
+
+-- Says, from the rest of its statement, whether a call looks its own process up in this store, and so needs the true id.
+-- Package analyze refuses what could show the difference.
+CREATE FUNCTION cleave.finds_itself(before text, after text) RETURNS boolean LANGUAGE sql IMMUTABLE STRICT
+RETURN before ~* '\mpg_(blocking_pids|cancel_backend|terminate_backend)[\s(]+$'
+    OR before ~* '\mpg_(locks|stat_)' AND (before ~* '\m(where|and|or|on|not)[\s(]+([\w"]+\s*\.\s*)*"?pid"?[\s)]*(=|<>|!=)[\s(]*$'
+        OR before ~* '\m(where|and|or|on|not)[\s(]*$' AND after ~* '^[\s)]*(=|<>|!=)[\s(]*([\w"]+\s*\.\s*)*"?pid\M');

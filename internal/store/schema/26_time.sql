@@ -5,7 +5,7 @@
 CREATE FUNCTION cleave.time_signature(micros text) RETURNS text LANGUAGE plpgsql STABLE PARALLEL SAFE AS $$
 BEGIN -- in SQL it would be planned anew for each statement
     RETURN (SELECT pg_catalog.encode(pg_catalog.sha256(pg_catalog.timestamptz_send(CURRENT_TIMESTAMP) OPERATOR(pg_catalog.||)
-        pg_catalog.textsend(micros OPERATOR(pg_catalog.||) ' now ' OPERATOR(pg_catalog.||) token)), 'hex') FROM cleave.meta);
+        pg_catalog.textsend(micros OPERATOR(pg_catalog.||) ' now ' OPERATOR(pg_catalog.||) key)), 'hex') FROM cleave.meta);
 END $$;
 REVOKE ALL ON FUNCTION cleave.time_signature FROM PUBLIC;
 

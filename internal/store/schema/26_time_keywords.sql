@@ -54,7 +54,7 @@ BEGIN
             rest := substr(rest, at + 1);
         END IF;
         done := done || CASE WHEN token ~ '^(--|/\*)' THEN repeat(' ', length(token))
-            WHEN token ~ '^"(pg_catalog|txid_current|pg_current_xact_id|pg_backend_pid)"$' THEN token
+            WHEN token ~ '^"(pg_catalog|txid_current|pg_current_xact_id|pg_backend_pid|pid|pg_locks|pg_stat_\w+)"$' THEN token
             WHEN token ~ '^"' THEN '"' || repeat('_', length(token) - 2) || '"'
             ELSE repeat('''', length(token)) END;
     END LOOP;
@@ -92,8 +92,6 @@ DECLARE
         '|(?:current_(?:timestamp|date|time)|localtime(?:stamp)?)(?!%1$s)(?:\s*\()?)', '[\w$\x80-\U0010ffff]');
     done   text := '';
     passed text := '';
-    views  text := 'pg_(stat|locks|blocking|cancel|terminate)'; -- a statement that looks its own process up needs the true id
-    by_variable boolean := EXISTS (SELECT FROM string_to_table(rest, ';') statement WHERE statement ~* views AND statement !~* 'pg_backend_pid');
     at     int;
     before text;
     bare   text;
@@ -110,7 +108,7 @@ BEGIN
         done := done || left(rest, at - 1) || CASE
             WHEN right(before, 2) ~ '(?<!\.)\.$' THEN token -- another schema's function, or a column
             WHEN bare LIKE '%)' AND CASE WHEN bare ~* 'pg_backend_pid'
-                THEN by_variable OR split_part(done || left(rest, at), ';', -1) || split_part(substr(rest, at), ';', 1) ~* views ELSE NOT ids END THEN token
+                THEN cleave.finds_itself(split_part(before, ';', -1), split_part(substr(code, at + length(bare)), ';', 1)) ELSE NOT ids END THEN token
             WHEN bare LIKE '%)' THEN 'cleave.' || CASE WHEN schema = '' THEN '' WHEN schema = 'pg_catalog.' THEN ' '
                 WHEN schema ~* '^"?pg_catalog"?\s*\.\s*$' THEN '/*' || schema || '*/'
                 ELSE '/*x' || encode(convert_to(schema, 'UTF8'), 'hex') || '*/' END || substr(token, length(schema) + 1)

@@ -20,6 +20,8 @@ CREATE FUNCTION cleave.end_feeds(grp int) RETURNS void LANGUAGE plpgsql SET sear
 DECLARE
     ddl text;
 BEGIN
+    UPDATE cleave.listed_schemas l SET gone = gone || grp FROM pg_publication p
+    WHERE p.oid = l.publication AND pubname IN (SELECT f.publication FROM cleave.leaving_feeds f WHERE group_id = grp);
     FOR ddl IN
         WITH ended AS (DELETE FROM cleave.leaving_feeds WHERE group_id = grp RETURNING *)
         SELECT format('ALTER PUBLICATION %I DROP TABLE ONLY %s', pubname, relation)

@@ -29,7 +29,8 @@ BEGIN
         OR EXISTS (
             SELECT FROM pg_partitioned_table JOIN pg_attribute ON attrelid = partrelid AND attnum = ANY (partattrs::int2[]), cleave.type_parts(atttypid) part
             WHERE partrelid = rel AND partstrat = 'h' AND (SELECT typtype FROM pg_type WHERE oid = part) = 'e') -- which hashes a label's OID
-        OR EXISTS (SELECT FROM pg_publication_namespace JOIN pg_class c ON relnamespace = pnnspid WHERE c.oid = rel)
+        OR EXISTS (SELECT FROM pg_publication_namespace JOIN pg_class c ON relnamespace = pnnspid WHERE c.oid = rel AND relkind <> 'm')
+        OR EXISTS (SELECT FROM pg_publication_rel WHERE prrelid = rel)
         OR EXISTS (SELECT FROM cleave.foreign_keys k WHERE child = rel AND parent <> rel AND parent_group <> grp AND cleave.key_obstacle(k.oid) IS NOT NULL)
         OR EXISTS (
             SELECT FROM cleave.table_sequences s JOIN pg_sequence q ON seqrelid = s.sequence LEFT JOIN cleave.members m ON m.relation = s.sequence

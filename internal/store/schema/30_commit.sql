@@ -121,7 +121,7 @@ DECLARE
 BEGIN
     ignored := cleave.pass_gate();
     INSERT INTO cleave.decisions SELECT unnest(eras), unnest(serials), true, unnest(stores)
-    FROM cleave.meta WHERE meta.token = given ON CONFLICT DO NOTHING;
+    FROM cleave.meta WHERE given IN (token, other_token) ON CONFLICT DO NOTHING;
     GET DIAGNOSTICS inserted = ROW_COUNT;
     IF inserted < cardinality(serials) THEN
         PERFORM cleave.require_token(given);

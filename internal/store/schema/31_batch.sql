@@ -66,16 +66,18 @@ END $$;
 -- Draws for an identity column, which takes no privilege on its sequence.
 CREATE FUNCTION cleave.draw(token text, sequence regclass) RETURNS bigint LANGUAGE plpgsql
 SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
+DECLARE
+    unused text := cleave.require_token(token);
 BEGIN
-    PERFORM cleave.require_token(token);
     RETURN nextval(sequence);
 END $$;
 
 -- A sequence's last value, or NULL if it has given none.
 CREATE FUNCTION cleave.last_drawn(token text, sequence regclass) RETURNS bigint LANGUAGE plpgsql
 SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
+DECLARE
+    unused text := cleave.require_token(token);
 BEGIN
-    PERFORM cleave.require_token(token);
     RETURN pg_sequence_last_value(sequence);
 END $$;
 
@@ -112,9 +114,10 @@ DECLARE
     family oid[] := ARRAY[rel];
     facts  text;
     kind   "char";
+    secured boolean;
 BEGIN
-    SELECT concat_ws(' ', oid, relkind, relrowsecurity, relhasrules, relispartition, relkind = 'r' AND relhassubclass), relkind
-    INTO facts, kind FROM pg_class WHERE oid = rel;
+    SELECT concat_ws(' ', oid, relkind, relrowsecurity, relhasrules, relispartition, relkind = 'r' AND relhassubclass), relkind, relrowsecurity
+    INTO facts, kind, secured FROM pg_class WHERE oid = rel;
     IF kind = 'p' THEN
         family := ARRAY(SELECT relid FROM pg_partition_tree(rel));
     END IF;
@@ -125,8 +128,12 @@ BEGIN
             FROM pg_attribute WHERE attrelid = rel AND attnum BETWEEN 1 AND width ORDER BY attnum),
         ARRAY(SELECT concat_ws(' ', conname, conkey, confrelid, confkey) FROM pg_constraint
             WHERE conrelid = ANY (family) AND conislocal AND CASE contype WHEN 'c' THEN NOT cleave.is_plain(conbin) ELSE contype = 'f' END ORDER BY 1),
-        ARRAY(SELECT concat_ws(' ', t.oid, tgenabled, tgattr, p.oid, md5(cleave.unshared(prosrc))) FROM pg_trigger t JOIN pg_proc p ON p.oid = tgfoid
+        ARRAY(SELECT concat_ws(' ', t.oid, tgenabled, tgattr, p.oid, prosecdef, md5(cleave.unshared(prosrc))) FROM pg_trigger t JOIN pg_proc p ON p.oid = tgfoid
             WHERE tgrelid = ANY (family) AND NOT tgisinternal AND pronamespace <> 'cleave'::regnamespace ORDER BY 1),
+        CASE WHEN secured THEN ARRAY(SELECT concat_ws(' ', polcmd, polpermissive, polroles::regrole[], cleave.default_digest(polqual, rel), '/', cleave.default_digest(polwithcheck, rel))
+            FROM pg_policy WHERE polrelid = rel ORDER BY 1) END,
+        (SELECT coalesce(min(indkey::text) FILTER (WHERE indisprimary), string_agg(DISTINCT indkey::text, ',')) -- what a batch may find its rows by
+            FROM pg_index WHERE indrelid = rel AND indisunique AND indisvalid AND num_nonnulls(indexprs, indpred) = 0),
         ARRAY(SELECT indexrelid FROM pg_index WHERE indrelid = rel AND num_nonnulls(indexprs, indpred) > 0 AND EXISTS (
             SELECT FROM pg_depend WHERE (classid, objid, refclassid) = ('pg_class'::regclass, indexrelid, 'pg_proc'::regclass)) ORDER BY 1)));
 END $$;
@@ -160,18 +167,24 @@ END $$;
 -- it checks their foreign keys itself, so the session is a replica's. That setting lasts, as a change of it drops all plans.
 CREATE FUNCTION cleave.begin_batch(token text, epochs text, catalog text, groups int[]) RETURNS void LANGUAGE plpgsql
 SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
+DECLARE
+    unused text := concat(cleave.require_token(token), set_config('cleave.epochs', epochs, true), set_config('cleave.catalog', catalog, true));
+    grp    int;
 BEGIN
-    PERFORM cleave.require_token(token), set_config('cleave.epochs', epochs, true), set_config('cleave.catalog', catalog, true);
     IF current_setting('session_replication_role') <> 'replica' THEN
         PERFORM set_config('session_replication_role', 'replica', false);
     END IF;
-    PERFORM cleave.enter(g) FROM unnest(groups) g;
+    FOREACH grp IN ARRAY groups LOOP
+        unused := cleave.enter(grp);
+    END LOOP;
 END $$;
 
 -- Lets the application's triggers fire until that transaction ends. To PostgreSQL, local is the same as origin.
+-- Key triggers have nothing to do, since the batch has checked its rows' keys between stores.
 CREATE FUNCTION cleave.let_triggers_fire(token text) RETURNS void LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
 BEGIN
-    PERFORM cleave.require_token(token), set_config('session_replication_role', 'local', true);
+    PERFORM cleave.require_token(token), set_config('session_replication_role', 'local', true),
+        set_config('cleave.firing', 'on', true), set_config('cleave.key_parents', '256', true);
 END $$;
 
 -- Gives those triggers their client's time. See cleave.signed_time.
@@ -192,7 +205,7 @@ BEGIN
     RETURN QUERY EXECUTE format('SELECT n, EXISTS (SELECT FROM ONLY %1$s p WHERE p.%2$I = k.key::%3$s OFFSET 0)
         FROM unnest($1) WITH ORDINALITY k (key, n)
         WHERE NOT EXISTS (SELECT FROM ONLY %1$s p WHERE p.%2$I = k.key::%3$s FOR KEY SHARE SKIP LOCKED)',
-        parent::regclass, (parse_ident(quoted_column))[1], key_type::regtype) USING keys;
+        parent::regclass, (parse_ident(quoted_column))[1], format_type(key_type::regtype, -1)) USING keys;
 END $$;
 
 -- A batch's last step goes to a store in one pipeline, with its commit. A statement that finds something amiss calls
@@ -206,11 +219,11 @@ BEGIN
     END IF;
 END $$;
 
--- Follows deferred statements that have run in their own transaction after all.
+-- Follows deferred statements that have run in their own transaction after all. A digest that is known to match is null.
 CREATE FUNCTION cleave.require_undisturbed(token text, relation regclass, width int, digest text, seen bigint, names bytea[])
 RETURNS void LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
 BEGIN
-    IF cleave.table_digest(relation, width) <> digest OR EXISTS (SELECT FROM cleave.disturbed_since(token, seen) WHERE name = ANY (names)) THEN
+    IF digest IS NOT NULL AND cleave.table_digest(relation, width) <> digest OR EXISTS (SELECT FROM cleave.disturbed_since(token, seen) WHERE name = ANY (names)) THEN
         RAISE serialization_failure USING MESSAGE = 'could not serialize access due to concurrent update',
             DETAIL = format('Another transaction has changed, locked or emptied %s, or set one of its sequences.', relation),
             HINT = 'Nothing was applied. Run the transaction again.';

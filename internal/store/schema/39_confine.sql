@@ -18,23 +18,32 @@ BEGIN
                 WHERE adrelid = rel AND attgenerated <> '')));
 END $$;
 
--- Says whether the table may run anything but immutable functions that are built in or written in C.
-CREATE FUNCTION cleave.runs_code(rel oid) RETURNS boolean LANGUAGE plpgsql STABLE SET search_path = pg_catalog, pg_temp AS $$
-DECLARE
-    trees text := cleave.trees_of(rel);
+-- Says whether some expressions may run anything but immutable functions that are built in or written in C.
+CREATE FUNCTION cleave.is_code(trees text) RETURNS boolean LANGUAGE plpgsql STABLE STRICT SET search_path = pg_catalog, pg_temp AS $$
 BEGIN
     RETURN trees ~ ('\{(?!(VAR|CONST|FUNCEXPR|OPEXPR|SCALARARRAYOPEXPR|DISTINCTEXPR|NULLIFEXPR|BOOLEXPR|NULLTEST|BOOLEANTEST|RELABELTYPE'
-            '|COLLATE(EXPR)?|ARRAY(EXPR)?|ARRAYCOERCEEXPR|CASE(EXPR|WHEN|TESTEXPR)?|WHEN|COALESCE(EXPR)?|MINMAX(EXPR)?) )')
+            '|COLLATE(EXPR)?|ARRAY(EXPR)?|ARRAYCOERCEEXPR|CASE(EXPR|WHEN|TESTEXPR)?|WHEN|COALESCE(EXPR)?|MINMAX(EXPR)?|COERCETODOMAINVALUE) )')
         OR EXISTS (
             SELECT FROM regexp_matches(trees, ':(?:op)?funcid (\d+)', 'g') call LEFT JOIN pg_proc p ON p.oid = call[1]::oid
             WHERE (p.provolatile = 'i' AND (p.oid < 16384 OR p.prolang = (SELECT oid FROM pg_language WHERE lanname = 'c'))) IS NOT TRUE)
-        OR EXISTS (SELECT FROM regexp_matches(trees, ':opno (\d+)', 'g') op WHERE op[1]::oid >= 16384) -- it may name a negator
-        OR EXISTS (SELECT FROM pg_rewrite WHERE ev_class = rel AND ev_enabled IN ('A', 'R'))
-        OR EXISTS (
-            SELECT FROM pg_attribute a
-            JOIN pg_type t ON t.oid = a.atttypid
-            JOIN pg_type e ON e.oid = CASE WHEN t.typtype = 'b' AND t.typelem <> 0 THEN t.typelem ELSE t.oid END
-            WHERE a.attrelid = rel AND e.oid >= 16384 AND e.typtype NOT IN ('b', 'e'));
+        OR EXISTS (SELECT FROM regexp_matches(trees, ':opno (\d+)', 'g') op WHERE op[1]::oid >= 16384); -- it may name a negator
+END $$;
+
+-- Says whether a write may run code for one of the table's types. A domain straight over a built-in type has none but its checks.
+CREATE FUNCTION cleave.types_run_code(rel oid) RETURNS boolean LANGUAGE plpgsql STABLE SET search_path = pg_catalog, pg_temp SET plan_cache_mode = force_generic_plan AS $$
+BEGIN
+    RETURN EXISTS (
+        SELECT FROM pg_attribute a,
+            LATERAL (SELECT * FROM pg_type WHERE oid = a.atttypid OFFSET 0) t,
+            LATERAL (SELECT * FROM pg_type WHERE oid = CASE WHEN t.typtype = 'b' AND t.typelem <> 0 THEN t.typelem ELSE t.oid END OFFSET 0) e
+        WHERE a.attrelid = rel AND a.atttypid >= 16384 AND e.oid >= 16384 AND e.typtype NOT IN ('b', 'e')
+            AND (t.typtype <> 'd' OR t.typbasetype >= 10000 OR EXISTS (SELECT FROM pg_constraint WHERE contypid = t.oid AND cleave.is_code(conbin) OFFSET 0)));
+END $$;
+
+CREATE FUNCTION cleave.runs_code(rel oid) RETURNS boolean LANGUAGE plpgsql STABLE SET search_path = pg_catalog, pg_temp AS $$
+BEGIN
+    RETURN cleave.is_code(nullif(cleave.trees_of(rel), '')) IS TRUE
+        OR EXISTS (SELECT FROM pg_rewrite WHERE ev_class = rel AND ev_enabled IN ('A', 'R')) OR cleave.types_run_code(rel);
 END $$;
 
 -- Says whether the table's owner is kept from some of its rows, by a policy or by a privilege that it gave up.
@@ -48,7 +57,7 @@ END $$;
 
 -- A statement on a table that is not confined holds (1668050483, table) shared, and a write holds (1668050483, 0) too.
 -- DDL that gives the table code takes the first. CREATE INDEX CONCURRENTLY commits its index before any trigger can see
--- which table that is for, so it takes the second.
+-- which table that is for, so it takes the second. So does ALTER DOMAIN, which may not see every table that has the domain.
 CREATE FUNCTION cleave.await_unconfined(rel oid) RETURNS void LANGUAGE sql
 RETURN pg_advisory_xact_lock(1668050483, rel::int);
 
@@ -58,7 +67,7 @@ BEGIN
     IF writing AND EXISTS (SELECT FROM pg_index WHERE indrelid = rel AND NOT indisvalid AND num_nonnulls(indexprs, indpred) > 0) THEN
         RETURN NOT cleave.runs_code(rel);
     END IF;
-    RETURN true;
+    RETURN NOT (writing AND cleave.types_run_code(rel));
 END $$;
 
 -- The cell's index calls this, once for the cell's one row.

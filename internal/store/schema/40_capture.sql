@@ -46,12 +46,11 @@ CREATE FUNCTION cleave.slots_of(group_id int) RETURNS SETOF int LANGUAGE sql STA
     FROM cleave.outbox_slots() s
 $$;
 
--- Only a table with no key fills n (1 for a row that came, -1 for one that went) and place. A B-tree would make all
--- writers queue for its last page. This index costs them little, and matters only if a slot grows large.
+-- Only a table with no key fills n (1 for a row that came, -1 for one that went) and place. Writers keep up no index.
 CREATE FUNCTION cleave.create_slot(group_id int, slot int) RETURNS void LANGUAGE sql SET search_path = pg_catalog, pg_temp SET client_min_messages = warning AS $$
     SELECT cleave.hush_capture(true), cleave.run_own_ddl(format(
         'CREATE TABLE cleave.outbox_%1$s_%2$s (xid bigint NOT NULL, relation oid NOT NULL, key text COLLATE "C", n int2, place tid) %3$s
-        WITH (autovacuum_enabled = off); CREATE INDEX ON cleave.outbox_%1$s_%2$s USING brin (xid) WITH (pages_per_range = 16)',
+        WITH (autovacuum_enabled = off)',
         group_id, slot, CASE WHEN slot NOT IN (SELECT cleave.outbox_slots()) THEN format('INHERITS (cleave.outbox_%s_0)', group_id) END)), cleave.hush_capture(false)
 $$;
 REVOKE ALL ON FUNCTION cleave.create_slot FROM PUBLIC;
@@ -71,11 +70,11 @@ CREATE VIEW cleave.print_settings (name, value, types) AS VALUES
     ('quote_all_identifiers', 'off', '{}'),
     ('search_path', 'pg_catalog, pg_temp', '{}');
 
--- The SET clauses for a function that prints these types. Each costs time on every call, so common types get only search_path.
+-- The SET clauses for a function that prints these types. Each costs time on every call, so common types get none.
 CREATE FUNCTION cleave.pin_settings(printed regtype[]) RETURNS text LANGUAGE sql STABLE SET search_path = pg_catalog, pg_temp AS $$
     SELECT coalesce(string_agg(format(CASE s.name WHEN 'search_path' THEN 'SET %I = %s' ELSE 'SET %I = %L' END, s.name, s.value), ' '), '')
     FROM cleave.print_settings s
-    WHERE s.name = 'search_path' OR s.types && printed OR EXISTS (
+    WHERE s.types && printed OR EXISTS (
         SELECT FROM pg_type t
         WHERE t.oid = ANY (printed::oid[]) AND t.typtype <> 'e'
           AND t.oid <> ALL ('{bool,int2,int4,int8,numeric,text,varchar,bpchar,uuid,json,jsonb,inet,cidr,time}'::regtype[]::oid[])
@@ -179,7 +178,7 @@ RETURN coalesce(nullif(layout->'key', 'null'), layout->'columns');
 
 -- The expression for what a column of a row prints. Its name is always quoted, since PL/pgSQL reserves more words than SQL.
 CREATE FUNCTION cleave.printed_field(described jsonb, of_row text) RETURNS text LANGUAGE sql IMMUTABLE SET search_path = pg_catalog, pg_temp AS $$
-    SELECT format(coalesce(described->>'print', '%s'), of_row || '.' || regexp_replace(described->>'name', '^[^"].*', '"\&"'))
+    SELECT format(coalesce(described->>'print', '%s'), concat_ws('.', of_row, regexp_replace(described->>'name', '^[^"].*', '"\&"')))
 $$;
 
 -- The expression for a row's outbox key: one column's text, or an array of several. A table with no key has the whole
@@ -198,47 +197,56 @@ CREATE FUNCTION cleave.outbox_key(layout jsonb, of_row text) RETURNS text LANGUA
     ) END
 $$;
 
--- The statements that note one row, or all that a statement has inserted, in whichever slot is current. If none is, the write fails.
--- Only the usual slots have a plan that is kept.
-CREATE FUNCTION cleave.capture_statement(group_id int, rel oid, layout jsonb, of_row text) RETURNS text
+-- The statements that write an entry, or one for each row that a statement has inserted, in whichever slot is current. If none is, the write
+-- fails. Twice the usual slots have a plan that is kept.
+CREATE FUNCTION cleave.capture_statement(group_id int, rel oid, fields text[], bulk boolean) RETURNS text
 LANGUAGE sql STABLE SET search_path = pg_catalog, pg_temp AS $$
-    SELECT format('CASE %s ELSE EXECUTE pg_catalog.concat(%L, capture.slot, %L) %s; END CASE;',
-        (SELECT string_agg(format('WHEN capture.slot OPERATOR(pg_catalog.=) %s THEN %2$s%1$s%3$s%4$s;', slot, head, entry, fields), E'\n') FROM cleave.outbox_slots() slot),
-        head, entry || CASE WHEN bulk THEN fields WHEN keyless THEN '$1, $2, $3' ELSE '$1' END, CASE WHEN NOT bulk THEN 'USING ' || fields END)
-    FROM (VALUES (of_row = 'cleave_inserted', layout->'key' = 'null')) kind (bulk, keyless),
-        format('INSERT INTO cleave.outbox_%s_', group_id) head,
-        format(' SELECT pg_catalog.pg_current_xact_id()::pg_catalog.text::pg_catalog.int8, ''%s'', ', rel) entry,
-        concat(cleave.outbox_key(layout, of_row), CASE
-            WHEN bulk THEN ' FROM cleave_inserted'
-            WHEN keyless THEN format(', %s, %s.ctid', CASE of_row WHEN 'NEW' THEN 1 ELSE -1 END, of_row) END) fields
+    SELECT format('CASE %s ELSE EXECUTE pg_catalog.concat(%L, capture.slot, %L) %s; END CASE;', (
+            SELECT string_agg(format('WHEN capture.slot OPERATOR(pg_catalog.=) %s THEN %2$s%1$s%3$s%4$s;', slot, head, entry, listed), E'\n')
+            FROM generate_series(0, 2 * (SELECT count(*) FROM cleave.outbox_slots()) - 1) slot),
+        head, entry || CASE WHEN bulk THEN listed ELSE (SELECT string_agg('$' || n, ', ') FROM generate_subscripts(fields, 1) n) END,
+        CASE WHEN NOT bulk THEN 'USING ' || listed END)
+    FROM format('INSERT INTO cleave.outbox_%s_', group_id) head, format(' SELECT pg_catalog.txid_current(), ''%s'', ', rel) entry,
+        concat(array_to_string(fields, ', '), CASE WHEN bulk THEN ' FROM cleave_inserted' END) listed
 $$;
 
--- Each table has a function of its own, so that its plans are cached.
+-- Each table has a function of its own, so that its plans are cached. A search_path would be a sixth of its cost, so it qualifies every name,
+-- but for the inserted rows' columns: PostgreSQL would take relation.name for a call of anyone's function once the column had gone.
 CREATE FUNCTION cleave.create_capture(group_id int, rel oid, layout jsonb) RETURNS void LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
 DECLARE
-    keyless boolean := layout->'key' = 'null';
     printed regtype[] := ARRAY(SELECT c->>'type' FROM jsonb_array_elements(cleave.printed_columns(layout)) c);
+    old_key text := cleave.outbox_key(layout, 'OLD');
+    new_key text := cleave.outbox_key(layout, 'NEW');
+    rest    text;
 BEGIN
+    IF layout->'key' = 'null' THEN
+        rest := format($body$
+            BEGIN
+                IF TG_OP OPERATOR(pg_catalog.<>) 'DELETE' THEN %s END IF;
+                IF TG_OP OPERATOR(pg_catalog.<>) 'INSERT' THEN %s END IF;$body$,
+            cleave.capture_statement(group_id, rel, ARRAY[new_key, '1', 'NEW.ctid'], false),
+            cleave.capture_statement(group_id, rel, ARRAY[old_key, '-1', 'OLD.ctid'], false));
+    ELSE
+        rest := format($body$
+                key pg_catalog.text := CASE WHEN TG_OP OPERATOR(pg_catalog.=) 'DELETE' THEN %1$s ELSE %2$s END;
+            BEGIN
+                IF TG_LEVEL OPERATOR(pg_catalog.=) 'STATEMENT' THEN
+                    %3$s
+                    RETURN NULL;
+                ELSIF TG_OP OPERATOR(pg_catalog.=) 'UPDATE' AND %1$s OPERATOR(pg_catalog.<>) capture.key THEN
+                    %4$s
+                END IF;
+                %5$s$body$,
+            old_key, new_key, cleave.capture_statement(group_id, rel, ARRAY[cleave.outbox_key(layout, NULL)], true),
+            cleave.capture_statement(group_id, rel, ARRAY[old_key], false), cleave.capture_statement(group_id, rel, '{capture.key}', false));
+    END IF;
     EXECUTE format('CREATE OR REPLACE FUNCTION cleave.capture_%s() RETURNS trigger LANGUAGE plpgsql SECURITY DEFINER %s AS %L; '
         'REVOKE ALL ON FUNCTION cleave.capture_%1$s FROM PUBLIC', rel, cleave.pin_settings(printed), format($body$
+        #variable_conflict use_column
         <<capture>> DECLARE
-            slot pg_catalog.int8 := cleave.outbox_slot('cleave.slot_%s', 'cleave.outbox_%1$s_slot');
-        BEGIN
-            IF TG_LEVEL OPERATOR(pg_catalog.=) 'STATEMENT' THEN
-                %s
-                RETURN NULL;
-            ELSIF TG_OP OPERATOR(pg_catalog.<>) 'DELETE' THEN
-                %s
-                IF TG_OP OPERATOR(pg_catalog.=) 'INSERT' OR %s THEN RETURN NULL; END IF;
-            END IF;
-            %s
+            slot pg_catalog.int8 := cleave.outbox_slot('cleave.slot_%s', 'cleave.outbox_%1$s_slot');%2$s
             RETURN NULL;
-        END $body$,
-        group_id, CASE WHEN NOT keyless THEN cleave.capture_statement(group_id, rel, layout, 'cleave_inserted') END,
-        cleave.capture_statement(group_id, rel, layout, 'NEW'),
-        CASE WHEN keyless THEN 'false' ELSE
-            format('%s OPERATOR(pg_catalog.=) %s', cleave.outbox_key(layout, 'OLD'), cleave.outbox_key(layout, 'NEW')) END,
-        cleave.capture_statement(group_id, rel, layout, 'OLD')));
+        END $body$, group_id, rest));
 END $$;
 
 -- Says whether one call can note all the rows of an INSERT. A partition's statement triggers miss the rows that come through its
@@ -315,18 +323,25 @@ BEGIN
               AND (a.attname = ANY (string_to_array(current_setting('cleave.compared_fills', true), chr(1))) AND cleave.is_broadcast()) IS NOT TRUE));
 END $$;
 
+-- Leaves out what only says how the relay must work.
+CREATE FUNCTION cleave.changes_rows(latest jsonb, prior jsonb) RETURNS boolean LANGUAGE sql IMMUTABLE
+RETURN latest - '{confined,shielded,constrained,carried}'::text[] <> prior - '{confined,shielded,constrained,carried}'::text[];
+
 -- Brings one table's capture up to date with its definition. Until the group has a stream, the caller waits out the table's
 -- writers. After that they are shut out, but only for a change that comes of DDL on this very table.
-CREATE FUNCTION cleave.capture_table(group_id int, rel oid) RETURNS void LANGUAGE plpgsql
+-- It says whether there was no more to do than to record the layout.
+CREATE FUNCTION cleave.capture_table(group_id int, rel oid) RETURNS boolean LANGUAGE plpgsql
 SET search_path = pg_catalog, pg_temp SET jit = off SET enable_seqscan = off SET plan_cache_mode = force_generic_plan AS $$
 DECLARE
     prior  jsonb := (SELECT c.layout FROM cleave.captured c WHERE c.relation = rel);
     latest jsonb := cleave.layout(rel, prior);
-    for_relay text[] := '{confined,shielded,constrained,carried}'; -- and not for the triggers
     view   boolean := latest ? 'view'; -- which takes no trigger
     armed  boolean := view OR cleave.is_armed(rel, latest);
     touched boolean := NOT view AND cleave.printed_columns(latest) IS DISTINCT FROM cleave.printed_columns(prior);
     rekeyed boolean := touched AND cleave.outbox_key(latest, 't') IS DISTINCT FROM cleave.outbox_key(prior, 't');
+    relabelled boolean := EXISTS (
+        SELECT FROM jsonb_path_query(latest, '$.columns[*] ? (@.labels.type() == "object")') now JOIN jsonb_array_elements(prior->'columns') was ON was->'num' = now->'num'
+        WHERE NOT now->'labels' @> (was->'labels'));
     refilled boolean := cleave.filled_locally(rel, prior);
     eager  name := (
         SELECT tgname FROM pg_trigger t JOIN pg_proc p ON p.oid = t.tgfoid
@@ -337,7 +352,7 @@ DECLARE
 BEGIN
     IF NOT cleave.is_paired(group_id) THEN -- the move is ending, and the triggers need only do no harm
         PERFORM cleave.disarm_capture(rel) WHERE rekeyed;
-        RETURN;
+        RETURN false;
     ELSIF EXISTS (SELECT FROM cleave.captured c WHERE c.relation = rel AND c.group_id <> $1) THEN
         RAISE feature_not_supported USING
             MESSAGE = format('table %s is moving with another group, or that move is still being tidied up', rel::regclass),
@@ -359,9 +374,17 @@ BEGIN
             MESSAGE = format('table %s would have no columns while it is moved, so its rows could not be copied', rel::regclass),
             HINT = 'Keep one column until the move is finished.';
     ELSIF armed AND latest = prior THEN
-        RETURN;
+        RETURN true;
     END IF;
     PERFORM cleave.hush_capture(true);
+    IF relabelled THEN -- rows travel by their labels, so none may be on its way
+        PERFORM cleave.enter_for_ddl(ARRAY[rel]);
+        IF view THEN -- which LOCK refuses
+            PERFORM cleave.run_own_ddl(format('ALTER MATERIALIZED VIEW %s OWNER TO %s', rel::regclass, relowner::regrole)) FROM pg_class WHERE oid = rel;
+        ELSE
+            EXECUTE format('LOCK ONLY %s', rel::regclass);
+        END IF;
+    END IF;
     IF (rekeyed OR NOT armed) AND (prior IS NOT NULL OR EXISTS (SELECT FROM cleave.streams s WHERE s.group_id = $1)) THEN
         EXECUTE format('LOCK ONLY %s IN SHARE ROW EXCLUSIVE MODE', rel::regclass);
     END IF;
@@ -378,13 +401,14 @@ BEGIN
     ON CONFLICT (relation) DO UPDATE SET version = excluded.version, layout = excluded.layout;
     IF prior IS NULL THEN
         PERFORM cleave.doubt(rel);
-    ELSIF latest - for_relay <> prior - for_relay THEN
+    ELSIF cleave.changes_rows(latest, prior) THEN
         PERFORM cleave.doubt_a_little(rel, refilled, true);
     END IF;
     IF cleave.outbox_format(latest) IS DISTINCT FROM cleave.outbox_format(prior) OR touched AND cleave.reprinted(latest, prior) OR refilled THEN
         PERFORM cleave.note_reload(rel);
     END IF;
     PERFORM cleave.hush_capture(false);
+    RETURN (armed AND NOT touched AND NOT refilled AND NOT relabelled AND latest->'confined' = prior->'confined') IS TRUE;
 END $$;
 
 -- Has the follower read a table again, after a change to its rows that fired no trigger. A follower's own changes
@@ -470,8 +494,9 @@ BEGIN
     END IF;
     PERFORM cleave.keep_steps_out();
     PERFORM cleave.release_table(relation) FROM cleave.captured WHERE relation NOT IN (SELECT relation FROM cleave.to_capture);
-    PERFORM cleave.capture_table(t.group_id, t.relation) FROM cleave.to_capture t
-    WHERE t.relation = ANY (locked) OR NOT narrow AND t.relation IN (SELECT relation FROM cleave.captured);
+    PERFORM cleave.capture_alike(group_id, array_agg(relation ORDER BY relation)) FROM cleave.to_capture t
+    WHERE relation IN (SELECT unnest(locked)) OR NOT narrow AND relation IN (SELECT relation FROM cleave.captured)
+    GROUP BY group_id, coalesce(cleave.likeness(relation), relation::text);
     PERFORM cleave.doubt_new_indexes(relation) FROM cleave.captured WHERE relation = ANY (locked);
     PERFORM cleave.doubt(relation), cleave.carry_generated(relation) FROM cleave.redefined(tag) relation WHERE NOT narrow;
 END $$;
@@ -480,6 +505,9 @@ END $$;
 CREATE FUNCTION cleave.follow_ddl() RETURNS event_trigger
 LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp SET jit = off AS $$
 BEGIN
+    IF TG_TAG = 'ALTER DOMAIN' THEN
+        PERFORM cleave.await_unconfined(0);
+    END IF;
     IF TG_EVENT = 'table_rewrite' THEN
         IF pg_event_trigger_table_rewrite_reason() & 6 <> 0 THEN -- a volatile default or a column's new type
             PERFORM cleave.spare_rewrite(relation), cleave.doubt(relation), cleave.note_reload(relation)
@@ -570,8 +598,20 @@ END $$;
 CREATE FUNCTION cleave.unseen_by(s pg_snapshot) RETURNS text LANGUAGE sql IMMUTABLE
 RETURN format('(xid >= %L OR xid = ANY (%L))', pg_snapshot_xmax(s), ARRAY(SELECT pg_snapshot_xip(s)));
 
+-- Spares each batch the scan of a large slot that a reader has pinned, as pg_dump does for hours.
+CREATE FUNCTION cleave.index_slot(slot text) RETURNS void LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
+BEGIN
+    IF to_regclass(slot || '_xid_idx') IS NULL THEN
+        EXECUTE format('LOCK ONLY %s IN SHARE MODE NOWAIT', slot);
+        PERFORM cleave.hush_capture(true), cleave.run_own_ddl(format('CREATE INDEX ON %s USING brin (xid) WITH (pages_per_range = 16)', slot)), cleave.hush_capture(false);
+    END IF;
+EXCEPTION WHEN lock_not_available THEN
+    NULL;
+END $$;
+REVOKE ALL ON FUNCTION cleave.index_slot FROM PUBLIC;
+
 -- Truncates the slots that the follower has applied, and moves the writers on to an empty one. It waits for nobody.
--- If writers pin every other slot, it makes one more for its next call.
+-- If transactions pin every other slot, it makes one more for its next call.
 CREATE FUNCTION cleave.trim_outbox(group_id int, applied pg_snapshot, rotate_at bigint) RETURNS void
 LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp SET enable_seqscan = off SET jit = off AS $$
 DECLARE
@@ -579,7 +619,6 @@ DECLARE
     current int := pg_sequence_last_value(outbox || 'slot');
     slot    int;
     needed  boolean;
-    leaving int;
     slots   int[] := ARRAY(SELECT cleave.slots_of(group_id));
     filled  boolean := pg_relation_size(outbox || current) >= rotate_at;
     -- Chosen first, because a slot that is truncated below stays locked until the commit.
@@ -591,20 +630,18 @@ BEGIN
             EXECUTE format('SELECT EXISTS (SELECT FROM ONLY %s%s WHERE %s)', outbox, slot, cleave.unseen_by(applied)) INTO needed;
             IF NOT needed THEN
                 EXECUTE format('TRUNCATE ONLY %s%s', outbox, slot);
+                PERFORM cleave.hush_capture(true), cleave.run_own_ddl('DROP INDEX ' || index), cleave.hush_capture(false)
+                FROM to_regclass(outbox || slot || '_xid_idx') index WHERE index IS NOT NULL;
             END IF;
         EXCEPTION WHEN lock_not_available THEN
-            CONTINUE;
+            PERFORM cleave.index_slot(outbox || slot) WHERE pg_relation_size(outbox || slot) > 4 * rotate_at;
         END;
     END LOOP;
     IF filled AND empty IS NOT NULL THEN
         PERFORM setval(outbox || 'slot', empty);
-        leaving := current;
     ELSIF filled AND ARRAY(SELECT (outbox || s)::regclass::oid FROM unnest(slots) s WHERE s <> current) <@ ARRAY(
-        SELECT relation FROM pg_locks WHERE mode = 'RowExclusiveLock' AND database = (SELECT oid FROM pg_database WHERE datname = current_database()))
+        SELECT relation FROM pg_locks WHERE pid IS DISTINCT FROM pg_backend_pid() AND database = (SELECT oid FROM pg_database WHERE datname = current_database()))
     THEN
         PERFORM cleave.create_slot(group_id, cardinality(slots));
     END IF;
-    -- A batch reads every page that has no summary, so a slot that someone has pinned must get them.
-    PERFORM brin_summarize_new_values(format('%s%s_xid_idx', outbox, s)) FROM unnest(slots) s
-    WHERE s IS DISTINCT FROM leaving AND pg_relation_size(outbox || s) > 4 * rotate_at;
 END $$;

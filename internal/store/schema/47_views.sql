@@ -16,14 +16,21 @@ BEGIN
     END LOOP;
 END $$;
 
--- In the first store.
-CREATE FUNCTION cleave.regroup_views() RETURNS void LANGUAGE sql SET search_path = pg_catalog, pg_temp AS $$
+-- In the first store. Routers must learn of the change.
+CREATE FUNCTION cleave.regroup_views() RETURNS void LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
+DECLARE
+    have_left boolean;
+BEGIN
     DELETE FROM cleave.members m USING cleave.authority a
     WHERE a.group_id = m.group_id AND state = 'owner' AND peer = '' AND (SELECT relkind FROM pg_class WHERE oid = relation) = 'm'
         AND NOT EXISTS (SELECT FROM pg_statistic_ext WHERE stxrelid = relation AND stxnamespace = 'cleave'::regnamespace);
+    have_left := FOUND;
     INSERT INTO cleave.members SELECT unnest(cleave.joining_views(group_id)), group_id FROM cleave.authority
     WHERE state = 'owner' AND peer <> '' AND group_id NOT IN (SELECT group_id FROM cleave.captures);
-$$;
+    IF FOUND OR have_left THEN
+        UPDATE cleave.catalog SET version = version + 1, regroupings = regroupings + 1;
+    END IF;
+END $$;
 
 -- LOCK refuses a materialized view. This takes the weakest lock, and runs none of the view's code.
 CREATE FUNCTION cleave.lock_view(rel regclass) RETURNS void LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$

@@ -16,6 +16,8 @@ DECLARE
 BEGIN
     IF nulls = {width} OR nulls > 0 AND NOT {match_full} THEN
         RETURN NULL;
+    ELSIF current_setting('cleave.firing', true) = 'on' AND current_setting('session_replication_role') = 'local' THEN -- see cleave.let_triggers_fire
+        RETURN NULL;
     ELSIF cleave.key_setting('cleave.catalog') < {since} THEN
         PERFORM cleave.refuse_key_writer(TG_RELID, {name});
     ELSIF NOT cleave.require_router({child_name}, {name}) THEN
@@ -120,6 +122,12 @@ BEGIN
 END $body$;
 $template$;
 
+-- Each statement prepares a trigger's condition anew, and would spend longer on putting an SQL body in than on its own row.
+CREATE FUNCTION cleave.rechecks_key(written xid) RETURNS boolean LANGUAGE plpgsql STABLE AS $$
+BEGIN
+    RETURN cleave.key_setting('cleave.catalog') OPERATOR(pg_catalog.>) 0 AND cleave.is_recent(written);
+END $$;
+
 -- The triggers, for cleave.add_triggers. PostgreSQL also checks an unchanged key if the transaction has written the row before, which
 -- can fail only if the key is NOT VALID. A router says when it is.
 CREATE FUNCTION cleave.key_child_template() RETURNS text LANGUAGE sql IMMUTABLE RETURN $template$
@@ -127,7 +135,7 @@ CREATE TRIGGER cleave_key_{rank}_child_insert AFTER INSERT ON cleave.shaped_moul
 FOR EACH ROW EXECUTE FUNCTION cleave.key_{id}_child_written();
 CREATE TRIGGER cleave_key_{rank}_child_update AFTER UPDATE ON cleave.shaped_mould
 FOR EACH ROW WHEN (NOT record_image_eq(ROW({old_child}), ROW({new_child}))
-    OR current_setting('cleave.key_{id}_unproven', true) IS NOT DISTINCT FROM '1' AND cleave.key_setting('cleave.catalog') > 0 AND cleave.is_recent(OLD.xmin))
+    OR current_setting('cleave.key_{id}_unproven', true) IS NOT DISTINCT FROM '1' AND cleave.rechecks_key(OLD.xmin))
 EXECUTE FUNCTION cleave.key_{id}_child_written();
 $template$;
 
@@ -187,10 +195,11 @@ CREATE FUNCTION cleave.key_{id}_probe(text, text[], shared boolean, replicated t
 RETURNS TABLE (key text, present boolean, settled boolean, young boolean)
 LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp SET row_security = off SET plan_cache_mode = force_generic_plan AS $body$
 #variable_conflict use_column
+DECLARE
+    unused text := cleave.require_token($1); -- PERFORM would start the executor
 BEGIN
-    PERFORM cleave.require_token($1);
     IF shared THEN -- no deadlock detector knows who waits for this connection
-        PERFORM set_config('lock_timeout', '100ms', true);
+        unused := set_config('lock_timeout', '100ms', true);
     END IF;
     BEGIN -- waits for LOCK as PostgreSQL's own check does, and keeps nothing that a flip would wait for
         LOCK ONLY {parent} IN ROW SHARE MODE;

@@ -20,6 +20,15 @@ BEGIN
     RAISE USING ERRCODE = code, MESSAGE = message, HINT = hint;
 END $$;
 
+-- Counts what this backend has read of a table: the entries of its B-trees, the searches of those, and all other scans. It is null if the
+-- schema may be later than a version, since the caller's snapshot could then lack an index.
+CREATE FUNCTION cleave.index_reads(tbl regclass, version bigint) RETURNS text LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
+BEGIN
+    RETURN (SELECT concat_ws(' ', sum(pg_stat_get_xact_tuples_returned(oid)) FILTER (WHERE relam = 403), sum(pg_stat_get_xact_numscans(oid)) FILTER (WHERE relam = 403),
+            pg_stat_get_xact_numscans(tbl) + coalesce(sum(pg_stat_get_xact_numscans(oid)) FILTER (WHERE relam <> 403), 0))
+        FROM pg_class WHERE oid = ANY (ARRAY(SELECT indexrelid FROM pg_index WHERE indrelid = tbl)) AND pg_sequence_last_value('cleave.schema_clock') <= version);
+END $$;
+
 -- Says whether a row's xmax had surely ended before the caller's snapshot. It cannot tell for one that may be a multixact.
 -- A snapshot lists no subtransaction, but one ends with its parent, whose id is lower.
 CREATE FUNCTION cleave.has_ended(locker xid) RETURNS boolean LANGUAGE plpgsql STABLE SET search_path = pg_catalog, pg_temp AS $$

@@ -65,22 +65,30 @@ BEGIN
     END IF;
 END $$;
 
-CREATE FUNCTION cleave.holds_cursor() RETURNS boolean LANGUAGE sql
-RETURN EXISTS (SELECT FROM pg_catalog.pg_cursors WHERE is_holdable);
+-- In SQL, these would be planned anew for each statement.
+CREATE FUNCTION cleave.holds_cursor() RETURNS boolean LANGUAGE plpgsql AS $$
+BEGIN
+    RETURN EXISTS (SELECT FROM pg_catalog.pg_cursors WHERE is_holdable);
+END $$;
 
-CREATE FUNCTION cleave.holds_statement() RETURNS boolean LANGUAGE sql
-RETURN EXISTS (SELECT FROM pg_catalog.pg_prepared_statements WHERE from_sql);
+CREATE FUNCTION cleave.holds_statement() RETURNS boolean LANGUAGE plpgsql AS $$
+BEGIN
+    RETURN EXISTS (SELECT FROM pg_catalog.pg_prepared_statements WHERE from_sql);
+END $$;
 
-CREATE FUNCTION cleave.holds_lock(ours oid) RETURNS boolean LANGUAGE sql
-RETURN EXISTS (SELECT FROM pg_catalog.pg_locks WHERE locktype = 'advisory' AND pid = pg_catalog.pg_backend_pid() AND classid <> ours);
+CREATE FUNCTION cleave.holds_lock(ours oid) RETURNS boolean LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
+BEGIN
+    RETURN EXISTS (SELECT FROM pg_locks WHERE locktype = 'advisory' AND pid = pg_backend_pid() AND classid <> ours);
+END $$;
 
 -- Says whether the connection has an advisory lock that cannot be cleave's. Those have a first key in a range of their
 -- own, or one key that is a 64-bit hash.
-CREATE FUNCTION cleave.holds_foreign_lock(ours oid) RETURNS boolean LANGUAGE sql SET search_path = pg_catalog, pg_temp AS $$
-    SELECT EXISTS (SELECT FROM pg_locks WHERE locktype = 'advisory' AND pid = pg_backend_pid() AND CASE objsubid
+CREATE FUNCTION cleave.holds_foreign_lock(ours oid) RETURNS boolean LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
+BEGIN
+    RETURN EXISTS (SELECT FROM pg_locks WHERE locktype = 'advisory' AND pid = pg_backend_pid() AND CASE objsubid
         WHEN 1 THEN classid IN (0, 4294967295)
-        ELSE classid <> ours AND classid::bigint NOT BETWEEN 1668050400 AND 1668050499 END)
-$$;
+        ELSE classid <> ours AND classid::bigint NOT BETWEEN 1668050400 AND 1668050499 END);
+END $$;
 
 -- A prepared transaction holds a guard for its session's advisory locks, which a failover would not keep.
 CREATE FUNCTION cleave.guard_locks() RETURNS void LANGUAGE sql

@@ -19,7 +19,7 @@ BEGIN
     IF reader IS NOT NULL OR EXISTS (SELECT FROM cleave.split) THEN
         PERFORM cleave.reconcile();
     END IF;
-    PERFORM cleave.guard_setval();
+    PERFORM cleave.guard_setval(), cleave.renew_direct_guards(), cleave.refuse_unwatched_ddl();
     PERFORM cleave.share_clock() FROM cleave.split;
     PERFORM cleave.doubt(relation) FROM cleave.captured; -- an earlier version's bug may have damaged the copy
     DELETE FROM cleave.catalog_copy;

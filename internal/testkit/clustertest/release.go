@@ -25,6 +25,7 @@ const (
 	ReleaseOfFormat3 = "13d586a"
 	ReleaseOfFormat4 = "20b8578"
 	ReleaseOfFormat5 = "ba62834"
+	ReleaseOfFormat6 = "43e2907"
 )
 
 //go:embed releases

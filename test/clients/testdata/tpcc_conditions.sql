@@ -31,5 +31,6 @@ SELECT 10 WHERE EXISTS (
     SELECT FROM customer LEFT JOIN delivered USING (c_w_id, c_d_id, c_id)
     JOIN (SELECT h_c_w_id, h_c_d_id, h_c_id, sum(h_amount) FROM history GROUP BY 1, 2, 3) h (c_w_id, c_d_id, c_id, paid) USING (c_w_id, c_d_id, c_id)
     WHERE c_balance <> coalesce(amount, 0) - paid);
-SELECT 12 WHERE EXISTS (
-    SELECT FROM customer LEFT JOIN delivered USING (c_w_id, c_d_id, c_id) WHERE c_balance + c_ytd_payment <> coalesce(amount, 0));
+-- With EXISTS, the planner expects an early match and picks a nested loop, which takes minutes.
+SELECT 12 FROM customer LEFT JOIN delivered USING (c_w_id, c_d_id, c_id)
+WHERE c_balance + c_ytd_payment <> coalesce(amount, 0) HAVING count(*) > 0;

@@ -45,7 +45,8 @@ b: LOCK customers, invoices IN ROW EXCLUSIVE MODE NOWAIT
 b: ROLLBACK
 a: COMMIT
 b: BEGIN
-b: LOCK billed NOWAIT
+b: LOCK billed IN ROW EXCLUSIVE MODE NOWAIT
+b: LOCK billed
 b: COMMIT
 
 -- TRUNCATE of several stores' tables is undone as one.

@@ -60,10 +60,12 @@ def play(name: str, statements: list[str]) -> Any:
 
 
 def start(store: str, plays: dict[str, list[str]]) -> dict[str, Future]:
+    """One at a time. A backend that hears of another's DDL as it starts reads the catalog after the gate, which takes a lock."""
     gate.unlink(missing_ok=True)
-    running = {name: pool.submit(play, name, statements) for name, statements in plays.items()}
+    running = {}
     with connect(c.primary(store)["dsn"]) as direct:
-        for name, future in running.items():
+        for name, statements in plays.items():
+            running[name] = future = pool.submit(play, name, statements)
             while not direct.execute("SELECT FROM pg_stat_activity WHERE wait_event = 'PgSleep' AND application_name = %s", [name]).rowcount:
                 assert not future.done(), (name, future.result())
                 time.sleep(0.02)

@@ -1,7 +1,7 @@
 #!/usr/bin/python3
 """The rows of different transactions never show one xmin to a client: a table that has been batched refuses that, and one
 that has been listed is not batched, unless that was by a role which may not read it. A table under row_versions allows both."""
-from crowd import SELL, STOCK, Client, heat
+from crowd import SELL, STOCK, commit_together
 from rig import answer, cluster, connect, verdict
 
 TABLES, ORDERS, REFUSED = ("orders", "listed", "declared"), 8, "ERROR 0A000"
@@ -15,21 +15,6 @@ PIECED = {"'SELECT x' || 'min FROM orders'": REFUSED, "concat('SELECT xm', 'i', 
           "'SELECT ' || 'min' || '(id) FROM orders x'": "DO"}
 SHARED = "SELECT count(*) > count(DISTINCT xmin::text) FROM {}"
 
-
-def crowd(dsn: str, table: str) -> None:
-    """The orders wait behind a holder, and then commit together if they may."""
-    heat(dsn)
-    holder, shoppers = Client(dsn), [Client(dsn) for _ in range(ORDERS)]
-    for n, shopper in enumerate(shoppers):
-        for sql in ("BEGIN", SELL, f"INSERT INTO {table} VALUES ({n})"):
-            shopper(sql, 0.2)
-    holder("BEGIN")
-    holder("SELECT FROM stock WHERE id = 1 FOR UPDATE")
-    commits = [shopper("COMMIT", 0.05) for shopper in shoppers]
-    holder("ROLLBACK").result()
-    assert [commit.result() for commit in commits] == ["COMMIT"] * ORDERS
-
-
 with cluster("shared", nodes=1) as c:
     c.declare_row_versions("public.decl*")
     seller, reader = c.routers()
@@ -40,7 +25,7 @@ with cluster("shared", nodes=1) as c:
     for sql in ("SELECT xmin FROM orders", "DO 'BEGIN PERFORM xmin FROM orders; END'"):
         assert answer(stranger, sql) == "ERROR 42501"
     for table in TABLES:
-        crowd(seller, table)
+        commit_together(seller, [(SELL, f"INSERT INTO {table} VALUES ({n})") for n in range(ORDERS)])
     assert answer(direct, SHARED.format("orders")) == [(True,)], "nothing was batched"
     wanted = {
         SHARED.format("orders"): REFUSED, "SELECT xmin FROM orders": REFUSED, "SELECT (o).xmin FROM orders o WHERE id IN (1, 2)": REFUSED,

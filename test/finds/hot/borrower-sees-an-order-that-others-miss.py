@@ -1,11 +1,9 @@
 #!/usr/bin/python3
-# Expected to fail.
-"""Once a client has been shown an order's effect on a hot row, a later transaction on another connection sees that order (P6)."""
+"""Once a client has been shown an order's effect on a hot row, a later transaction on another connection sees that order (P6), or the client gets 40001."""
 from crowd import Client
-from loans import SCHEMA, TAKE, lend, turn_on
+from loans import SCHEMA, TAKE, lend
 from rig import CONTROL, cluster, connect, verdict
 
-turn_on()
 with cluster("shared", nodes=1, routers=1) as c:
     router = c.routers()[0]
     connect(router).execute(SCHEMA)
@@ -24,4 +22,5 @@ with cluster("shared", nodes=1, routers=1) as c:
         direct.execute("ROLLBACK")
     ahead, seen = shown.result()[0][0] - 1, reader("SELECT count(*) FROM sales").result()[0][0]
     direct.close()
-    verdict(ahead == seen, f"a client was shown {ahead} orders ahead of it, and a later transaction saw {seen}")
+    void = second("COMMIT", 8).result() == "ERROR 40001"  # its row was handed on before the first order met the lock
+    verdict(ahead == seen or void, f"a client was shown {ahead} orders ahead of it, and a later transaction saw {seen}")

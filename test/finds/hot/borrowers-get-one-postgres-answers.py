@@ -1,14 +1,14 @@
 #!/usr/bin/python3
 """A transaction that has a hot row on loan gets the answers of one PostgreSQL, whatever it goes on to do."""
-from crowd import run
-from loans import SCHEMA, TAKE, lend, loans, turn_on
+from crowd import heat, run
+from loans import SCHEMA, TAKE, lend, loans
 from rig import cluster, connect, plain, verdict
 
 MORE = """; CREATE TYPE mood AS ENUM ('calm', 'wild');
 ALTER TABLE stock ADD price numeric(6, 2) DEFAULT 1.5, ADD note varchar(5), ADD mood mood DEFAULT 'calm', ADD small smallint DEFAULT 32000,
     ADD code char(3) UNIQUE, ADD gap int, ADD rest int GENERATED ALWAYS AS (most - sold) STORED;
 UPDATE stock SET code = id;
-CREATE TABLE bins (id int PRIMARY KEY, held int DEFAULT 0, version int DEFAULT 0); INSERT INTO bins VALUES (1);
+CREATE TABLE bins (id int PRIMARY KEY, held int DEFAULT 0, version int DEFAULT 0); INSERT INTO bins VALUES (0), (1);
 CREATE FUNCTION bump() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN NEW.version := OLD.version + 1; RETURN NEW; END $$;
 CREATE TRIGGER bump BEFORE UPDATE ON bins FOR EACH ROW EXECUTE FUNCTION bump()"""
 ADD, ALL = "UPDATE stock SET small = small + {} WHERE id = 1 AND sold < most RETURNING small, rest", "SELECT * FROM stock WHERE id = 1"
@@ -34,19 +34,21 @@ CASES = {
     "a caught error": ["SAVEPOINT s", "SELECT 1 / 0", "ROLLBACK TO s", ALL],
     "a duplicate": ["INSERT INTO sales VALUES (1, 1, 7)"] * 2,
     "a deletion": [TAKE.format(6), "DELETE FROM stock WHERE id = 6 RETURNING sold"],
+    "a table that is not hot": ["SELECT id FROM buyers WHERE id = 2 FOR UPDATE", TAKE.format(3)],
     "a trigger": ["SELECT held, version FROM bins WHERE id = 1 FOR UPDATE", "UPDATE bins SET held = 4 WHERE id = 1 RETURNING held", "SELECT held FROM bins WHERE id = 1"],
     "a trigger's column": ["UPDATE bins SET held = 5 WHERE id = 1", "SELECT version FROM bins WHERE id = 1"],
     "a trigger's column, returned": ["UPDATE bins SET held = 6 WHERE id = 1 RETURNING version"],
 }
 
-turn_on()
 with cluster("shared", nodes=1, routers=1) as c, plain() as reference:
     router, wrong = c.routers()[0], []
     for dsn in (router, reference):
         connect(dsn).execute(SCHEMA + MORE)
     for name, statements in CASES.items():
-        script = ["BEGIN", TAKE.format(1), *statements, "COMMIT", "SELECT * FROM stock WHERE id > 0 ORDER BY id", "TABLE bins", "TABLE sales"]
+        script = ["BEGIN", TAKE.format(1), *statements, "COMMIT", "SELECT * FROM stock WHERE id > 0 ORDER BY id", "SELECT * FROM bins WHERE id > 0", "TABLE buyers", "TABLE sales"]
         lend(c, TAKE.format(0))
+        if "trigger" in name:
+            heat(router, "UPDATE bins SET held = held + 1 WHERE id = 0")
         before, got, expected = loans(c), run(router, script), run(reference, script)
         assert loans(c) > before, f"{name} had no loan"
         if got != expected:

@@ -7,8 +7,9 @@ from rig import answer, cluster, connect, plain, verdict
 
 
 def fired(table: str, columns: str, body: str = "NULL") -> str:
+    """A table whose trigger can raise, so that its inserts really run."""
     return f"""CREATE TABLE {table} ({columns});
-        CREATE FUNCTION {table}() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN {body}; RETURN NEW; END $$;
+        CREATE FUNCTION {table}() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN {body}; ASSERT true; RETURN NEW; END $$;
         CREATE TRIGGER fired BEFORE INSERT ON {table} FOR EACH ROW EXECUTE FUNCTION {table}();"""
 
 

@@ -5,10 +5,9 @@ import threading
 import time
 
 import psycopg
-from loans import SCHEMA, TAKE, loans, turn_on, until
+from loans import SCHEMA, TAKE, loans, until
 from rig import cluster, connect, verdict
 
-turn_on()
 with cluster("shared,s1", nodes=3, routers=2) as c:
     routers, done = c.routers(), threading.Event()
     connect(routers[0]).execute(SCHEMA + "; UPDATE stock SET most = 40 WHERE id = 3")

@@ -1,5 +1,4 @@
 """What the scripts about loans share: a checkout that is shown its row's value, and a crowd that has the router lend that row."""
-import os
 import re
 import time
 import urllib.request
@@ -14,10 +13,6 @@ INSERT INTO stock SELECT generate_series(0, 20);
 CREATE TABLE buyers (id int PRIMARY KEY); INSERT INTO buyers VALUES (1), (2);
 CREATE TABLE sales (buyer int REFERENCES buyers, product int, turn int, UNIQUE (product, turn))"""
 TAKE = "UPDATE stock SET sold = sold + 1 WHERE id = {} RETURNING sold"
-
-
-def turn_on() -> None:
-    os.environ["CLEAVE_EXPERIMENT_LOANS"] = "1"
 
 
 def loans(c: Cluster, handed_on: str = "") -> int:
@@ -43,3 +38,14 @@ def lend(c: Cluster, *statements: str) -> None:
         run(router, ["BEGIN", *statements, "COMMIT"])
         return loans(c) > before
     until(borrows, "no row was lent")
+
+
+def hand_on(c: Cluster) -> None:
+    """Sends crowds until the queue hands on the rows of orders that are undecided."""
+    router, before = c.routers()[0], loans(c, "true")
+
+    def handed_on() -> bool:
+        with ThreadPoolExecutor(6) as pool:
+            list(pool.map(lambda _: run(router, ["BEGIN", TAKE.format(0), "INSERT INTO sales VALUES (1, 0, NULL)", "COMMIT"] * 6), range(6)))
+        return loans(c, "true") > before
+    until(handed_on, "no row was handed on")

@@ -11,6 +11,8 @@ CASES = {
     "logs": (LOG + "(concat_ws(' ', current_user, current_setting('app.who'), to_timestamp(0)))", "", "SET ROLE clerk; SET LOCAL app.who = 'Ann'; SET LOCAL timezone = 'Asia/Tokyo'", True),
     "unset": (LOG + "(coalesce(current_setting('app.who', true), 'nobody'))", "", "SET ROLE clerk", True),
     "by_path": ("INSERT INTO far_log (who) VALUES (current_schema())", "CREATE SCHEMA far CREATE TABLE far_log (who text)", "SET search_path = far, public", True),
+    "calls": ("PERFORM {0}_f(NEW.qty)", "CREATE FUNCTION {0}_f(n int) RETURNS void SECURITY DEFINER LANGUAGE plpgsql AS $$ BEGIN " + LOG + "(n); END $$; REVOKE ALL ON {0}_log FROM clerk",
+              "SET ROLE clerk", True),
     "undefined": (LOG + "(current_setting('app.who'))", "", "", False),
     "denied": (LOG + "('')", "REVOKE INSERT ON {0}_log FROM clerk", "SET ROLE clerk", False),
     "undrawn": (LOG + "('')", "REVOKE ALL ON {0}_log_id_seq FROM clerk", "SET ROLE clerk", False),

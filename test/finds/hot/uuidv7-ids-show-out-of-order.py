@@ -21,4 +21,4 @@ def play(dsn: str) -> dict[str, Any]:
     return {"events that the reader has missed": reader("SELECT count(*) FROM events").result()[0][0] - len(page)}
 
 
-compare(SCHEMA, {"an outbox": play})
+compare(SCHEMA, {"an outbox": play, "once its kind is known": play})

@@ -10,14 +10,15 @@ sys.path.insert(0, str(pathlib.Path(__file__).resolve().parents[1]))
 import psycopg
 from rig import CONTROL, answer, cluster, connect, verdict
 
-SIZE, FAILING = "SELECT pg_total_relation_size('t')", "SELECT 1 / (pg_total_relation_size('t') * 0)"
-LOOKS = [[SIZE], [SIZE, SIZE], ["BEGIN", SIZE], [FAILING], ["BEGIN", SIZE, "SAVEPOINT s", FAILING, "ROLLBACK TO s"], ["BEGIN", SIZE, "ROLLBACK"],
+SIZE, LOOK, FAILING = "SELECT pg_total_relation_size('t')", "SELECT pg_get_indexdef('t_pkey'::regclass)", "SELECT 1 / (length(pg_get_indexdef('t_pkey'::regclass)) * 0)"
+LOOKS = [[SIZE], ["BEGIN", SIZE], ["BEGIN READ ONLY", SIZE],
+         [LOOK], [LOOK, LOOK], ["BEGIN", LOOK], [FAILING], ["BEGIN", LOOK, "SAVEPOINT s", FAILING, "ROLLBACK TO s"], ["BEGIN", LOOK, "ROLLBACK"],
          ["SELECT sum(pg_total_relation_size(oid)) FROM pg_class"], ["BEGIN", "SELECT count(column_default) FROM information_schema.columns"],
          ["BEGIN ISOLATION LEVEL REPEATABLE READ", "SELECT pg_get_indexdef('t_pkey'::regclass)"], ["VACUUM t"], ["VACUUM"], ["VACUUM FULL t"], ["ANALYZE t"],
          ["REINDEX TABLE t"], ["CLUSTER t USING t_pkey"], ["BEGIN", "ALTER TABLE t ADD n int, ALTER v SET DEFAULT 1"],
          ["BEGIN", "CREATE INDEX ON t (k)"], ["BEGIN", "COMMENT ON TABLE t IS 'x'"], ["BEGIN", "CREATE TEMP TABLE u (LIKE t)"],
          ["BEGIN", "CREATE TABLE u (k int REFERENCES t)", "DROP TABLE u"], ["ALTER TABLE t DROP missing"]]
-REFUSED = [["BEGIN READ ONLY", SIZE], ["BEGIN", "REINDEX TABLE t"], ["BEGIN", "ANALYZE t"],
+REFUSED = [["BEGIN READ ONLY", LOOK], ["BEGIN", "REINDEX TABLE t"], ["BEGIN", "ANALYZE t"],
            ["SELECT last_value FROM pg_sequences"], ["SELECT pg_sequence_last_value('t_k_seq')"]]
 wrong = []
 

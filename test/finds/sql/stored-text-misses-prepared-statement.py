@@ -13,7 +13,9 @@ CREATE PROCEDURE commit_and_run(job int, INOUT got text) LANGUAGE plpgsql AS 'BE
 with pair(SCHEMA, s2="") as p:
     p.both("PREPARE mine AS SELECT 1; PREPARE twice (int) AS SELECT $1 * 2")
     for job in range(1, len(TEXTS) + 4):
-        p.both("BEGIN; DECLARE cur CURSOR FOR TABLE a_t; DECLARE near CURSOR FOR SELECT min(id) FROM jobs; SAVEPOINT s")
+        p.both("BEGIN; DECLARE cur CURSOR FOR TABLE a_t")
+        p.both("SELECT pg_sleep(0.15) FROM a_t")  # after which it would be too late to take the first store's time
+        p.both("DECLARE near CURSOR FOR SELECT min(id) FROM jobs; SAVEPOINT s")
         p.compare(f"SELECT run({job})", may_refuse=job <= len(TEXTS))
         p.both("ROLLBACK TO s")
         for sql in (f"SELECT run({len(TEXTS) + 1})", "EXECUTE mine", "FETCH cur", "COMMIT"):

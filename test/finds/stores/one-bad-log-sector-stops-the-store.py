@@ -17,12 +17,16 @@ with cluster("shared") as c:
     conn.execute("CREATE TABLE t (k int PRIMARY KEY); CREATE TABLE other AS SELECT g, repeat('x', 500) FROM generate_series(1, 50000) g")
     primary, names = c.primary("shared"), [n["name"] for n in c.nodes("shared")]
     direct = connect(primary["dsn"])
-    checkpoint = threading.Thread(target=direct.execute, args=["CHECKPOINT"])
-    checkpoint.start()
-    while checkpoint.is_alive():
-        conn.execute("INSERT INTO other SELECT g, repeat('x', 500) FROM generate_series(1, 20) g")
-    redo, record, timeline = map(int, direct.execute("SELECT redo_lsn - '0/0', checkpoint_lsn - '0/0', timeline_id FROM pg_control_checkpoint()").fetchone())
-    if record - redo < 4 * 8192:
+    for _ in range(20):  # a checkpoint can end before the writer has had a turn
+        checkpoint = threading.Thread(target=direct.execute, args=["CHECKPOINT"])
+        checkpoint.start()
+        while checkpoint.is_alive():
+            conn.execute("INSERT INTO other SELECT g, repeat('x', 500) FROM generate_series(1, 20) g")
+        redo, record, timeline = map(int, direct.execute("SELECT redo_lsn - '0/0', checkpoint_lsn - '0/0', timeline_id FROM pg_control_checkpoint()").fetchone())
+        if record - redo >= 4 * 8192:
+            break
+        conn.execute("UPDATE other SET g = g")
+    else:
         raise RuntimeError("too little log was written during the checkpoint")
     for k in range(100):
         conn.execute("INSERT INTO t VALUES (%s)", [k])

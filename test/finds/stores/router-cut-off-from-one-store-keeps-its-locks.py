@@ -2,7 +2,7 @@
 # Judges time.
 """A router that is cut off from one store does not keep its locks in another for over 2 s (P5), and serves again once the cut heals.
 
-HOW=primary cuts it off from that store's primary alone. CONTROL=1 leaves the cut out.
+HOW=primary cuts it off from that store's primary alone, and HOW=lone from a store of one node. CONTROL=1 leaves the cut out.
 """
 import contextlib
 import os
@@ -20,6 +20,7 @@ CASES = {  # what comes before the cut, and what in it
     2: ("INSERT INTO there VALUES (2)", "SELECT FROM there"),
     3: ("INSERT INTO there VALUES (3)", "COMMIT"),
 }
+LONE = os.environ.get("HOW") == "lone"
 whole = threading.Event()
 
 
@@ -34,6 +35,8 @@ def carry(source: socket.socket, sink: socket.socket) -> None:
 def proxy(listener: socket.socket, port: int) -> None:
     while True:
         near, _ = listener.accept()
+        if LONE:
+            whole.wait()
         far = socket.create_connection(("127.0.0.1", port))
         for ends in ((near, far), (far, near)):
             ends[0].setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
@@ -46,7 +49,7 @@ def serving(dsn: str):
         return conn
 
 
-with cluster("shared,s1") as c:
+with cluster("shared,s1", nodes=1 if LONE else 3) as c:
     other, dsn = c.routers()
     admin = connect(other)
     admin.execute("CREATE TABLE here AS SELECT id, 0 n FROM generate_series(1, 3) id; CREATE TABLE there (id int)")
@@ -56,7 +59,8 @@ with cluster("shared,s1") as c:
     text = (c.dir / "cluster.yaml").read_text()
     for port, node in enumerate([c.primary("s1")] if os.environ.get("HOW") else c.nodes("s1"), PORT + 150):
         real = re.search(r":(\d+)/", node["dsn"])[1]
-        threading.Thread(target=proxy, args=(socket.create_server(("127.0.0.1", port)), int(real)), daemon=True).start()
+        listener = socket.create_server(("127.0.0.1", port))
+        threading.Thread(target=proxy, args=(listener, int(real)), daemon=True).start()
         text = text.replace(f"127.0.0.1:{real}", f"127.0.0.1:{port}")
     (c.dir / "cut.yaml").touch(0o600)
     (c.dir / "cut.yaml").write_text(text)
@@ -66,9 +70,13 @@ with cluster("shared,s1") as c:
         rivals = {id: connect(other) for id in CASES}
         for id, (before, _) in CASES.items():
             clients[id].execute(f"BEGIN; UPDATE here SET n = n + 1 WHERE id = {id}; {before}")
+        start = time.monotonic()
         if not CONTROL:
             whole.clear()
-        start = time.monotonic()
+        for _ in range(3 * LONE):  # with its backlog full, the proxy ignores new connections as a lost machine would
+            listener.listen(0)
+            with contextlib.suppress(TimeoutError):
+                socket.create_connection(("127.0.0.1", PORT + 150), 0.02)
 
         def go_on(id: int) -> None:
             with contextlib.closing(clients[id]):
@@ -83,6 +91,7 @@ with cluster("shared,s1") as c:
         for wait in waits:
             wait.join(30)
         whole.set()
+        listener.listen()
         for client in work:
             client.join(30)
         healed = until(lambda: serving(dsn), 30, "the router does not serve again")

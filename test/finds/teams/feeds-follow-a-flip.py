@@ -10,14 +10,11 @@ import tempfile
 import threading
 
 import psycopg
-from kit import Background, expect, finish, until
+from kit import HEARS, Background, expect, finish, until
 from psycopg.conninfo import conninfo_to_dict
 from rig import PG_BIN, answer, cluster, connect, plain
 
 TABLES = "CREATE TABLE item (id int PRIMARY KEY, note text); CREATE TABLE stays (id int PRIMARY KEY)"
-HEARS = """CREATE TABLE heard (n serial, what text);
-    CREATE FUNCTION hear() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN INSERT INTO public.heard (what) VALUES (left(TG_OP, 1) || coalesce(NEW.id, OLD.id)); RETURN NULL; END $$;
-    CREATE TRIGGER hear AFTER INSERT OR UPDATE OR DELETE ON item FOR EACH ROW EXECUTE FUNCTION hear(); ALTER TABLE item ENABLE ALWAYS TRIGGER hear"""
 written, done = [0], threading.Event()
 
 
@@ -84,6 +81,7 @@ with tempfile.TemporaryDirectory() as points, plain() as copy:
 
         c.kill("router-1")
         reverse = Background(lambda: c("reverse", "g", "--carry-feeds", timeout=600).stdout)
+        c("dev", "stop", "router-1", "--dir", c.dir)  # which waits until it is gone
         c.start("router-1")
         third = follow(reverse, "s1", *second)
         done.set()

@@ -9,7 +9,7 @@ import time
 sys.dont_write_bytecode = True
 sys.path.insert(0, str(pathlib.Path(__file__).resolve().parents[1] / "sql"))
 from pair import pair
-from rig import CONTROL, answer, connect
+from rig import CONTROL, answer, connect, unwatched
 
 SCHEMA = """CREATE TABLE a_rate (id int PRIMARY KEY, factor numeric(10,2), code varchar(3)); INSERT INTO a_rate VALUES (1, 1.25, 'eur');
     CREATE TABLE bill (id int PRIMARY KEY, rate int, net int, total numeric); INSERT INTO bill SELECT i, 1, 10000 FROM generate_series(1, 500) i;
@@ -27,12 +27,10 @@ PRICE = "UPDATE bill b SET total = net * factor FROM a_rate r WHERE r.id = b.rat
 with pair(SCHEMA, s2="") as p:
     owner = p.ours if CONTROL else connect(p.cluster.primary("s1")["dsn"])
     unseen = __name__ == "unseen" and not CONTROL
-    if unseen:
-        owner.execute("SET event_triggers = off")
 
     def migrate(ddl: str) -> None:
-        for conn in (owner, p.theirs):
-            conn.execute(ddl)
+        unwatched(owner, ddl) if unseen else owner.execute(ddl)
+        p.theirs.execute(ddl)
 
     p.compare(PRICE, may_refuse=False)
     migrate(f"{WIDEN}; UPDATE a_rate SET factor = 1.2549")

@@ -44,6 +44,7 @@ with cluster("shared,s1", nodes=3, routers=1) as c:
     conn.execute("""CREATE TABLE a (id int PRIMARY KEY, n int); CREATE TABLE b (LIKE a INCLUDING ALL); INSERT INTO a VALUES (1, 0); INSERT INTO b TABLE a;
         CREATE UNLOGGED TABLE scratch AS SELECT 7 n; CREATE ROLE reports LOGIN PASSWORD 'pw'; GRANT SELECT ON a, b TO reports;
         ALTER ROLE reports SET cleave.standby = on""")
+    expect("a default that would shut the role out", "ERROR 22023", answer(connect(c.routers()[0]), "ALTER ROLE reports SET cleave.standby = perhaps"))
     c.split("g", "b", "s1", finish=False)
     conn.execute("SET cleave.standby = on")
     until(lambda: conn.execute("TABLE a") and answered())

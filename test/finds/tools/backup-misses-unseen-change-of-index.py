@@ -7,18 +7,15 @@ import sys
 
 sys.dont_write_bytecode = True
 sys.path.insert(0, str(pathlib.Path(__file__).resolve().parents[1]))
-from rig import CONTROL, cluster, connect, plain, verdict
+from rig import CONTROL, cluster, connect, plain, unwatched, verdict
 
 with cluster("shared,s1", nodes=1, routers=1) as c, plain() as restored:
     db = connect(c.routers()[0])
     db.execute("CREATE TABLE t (email text, gone bool); CREATE UNIQUE INDEX once ON t (email)")
     c.split("g", "t", "s1")
     with connect(c.primary("s1")["dsn"]) as admin:
-        names = [] if CONTROL else [name for name, in admin.execute("SELECT evtname FROM pg_event_trigger WHERE evtenabled = 'A'")]
-        off, on = ("".join(f"ALTER EVENT TRIGGER {name} {how};" for name in names) for how in ("DISABLE", "ENABLE ALWAYS"))
-        if admin.info.server_version >= 170000 and not CONTROL:
-            off, on = "SET event_triggers = off;", ""
-        admin.execute(f"{off} DROP INDEX once; CREATE UNIQUE INDEX once ON t (email) WHERE NOT gone; {on}")
+        ddl = "DROP INDEX once; CREATE UNIQUE INDEX once ON t (email) WHERE NOT gone"
+        admin.execute(ddl) if CONTROL else unwatched(admin, ddl)
     db.execute("INSERT INTO t VALUES ('a', true), ('a', false)")
     done = c("backup", c.dir / "backup.sql", check=False)
     if done.returncode:

@@ -8,7 +8,7 @@ import sys
 
 sys.dont_write_bytecode = True
 sys.path.insert(0, str(pathlib.Path(__file__).resolve().parents[1]))
-from rig import CONTROL, answer, cluster, connect, verdict
+from rig import CONTROL, answer, cluster, connect, unwatched, verdict
 
 VIEW = "CREATE OR REPLACE VIEW large AS SELECT id FROM orders WHERE id > {}"
 FUNCTION = "CREATE OR REPLACE FUNCTION fee() RETURNS int LANGUAGE sql RETURN {}"
@@ -18,7 +18,7 @@ with cluster(nodes=1, routers=1) as c, connect(c.routers()[0]) as db:
     def unseen(sql: str, *stores: str) -> None:
         for store in stores:
             with connect(c.primary(store)["dsn"]) as admin:
-                admin.execute(f"SET event_triggers = off; {sql}")
+                unwatched(admin, sql)
 
     def refused(sql: str, store: str, about: str, *command: object) -> bool:
         unseen(sql, *(("shared", "s1") if CONTROL else (store,)))

@@ -163,7 +163,7 @@ type Router struct {
 func (b *Bank) Router() *Router {
 	r := &Router{bank: b, id: rand.Text()}
 	r.Stores = b.open(r)
-	r.Committer = xact.NewCommitter(r.Stores, b.Config.Secret.Token())
+	r.Committer = xact.NewCommitter(r.Stores, b.Config.Token)
 	return r
 }
 

@@ -38,7 +38,7 @@ $$;
 -- What a body calls is named pg_catalog.cleave_*, and belongs to the server's first user. So no dump has it, and it
 -- outlives cleave's schema and user.
 CREATE VIEW cleave.helpers AS
-SELECT oid FROM pg_proc WHERE proname >= 'cleave_' AND proname < 'cleave`' AND pronamespace = 'pg_catalog'::regnamespace;
+SELECT oid FROM pg_proc WHERE proname >= 'cleave_' AND proname < 'cleave`' AND pronamespace = 'pg_catalog'::regnamespace AND oid >= 16384;
 
 -- A helper may be called by whoever may call its namesake. With none it is for everyone, or for nobody if it is named cleave_own_*.
 -- pg_dump leaves out privileges that are recorded as the initial ones. No role depends on them.

@@ -47,12 +47,12 @@ END $$;
 
 -- What nextval's body does: whether it asks the fence, and whose draws it counts since when (see cleave.watch_draws).
 CREATE VIEW cleave.nextval_body AS
-SELECT prosrc ~ 'cleave_sequence' AS fenced, substring(prosrc FROM '\{[0-9,]*\}')::oid[] AS watched, substring(prosrc FROM '-- since ([0-9.]+)')::numeric AS since
+SELECT prosrc ~ 'cleave_fenced' AS fenced, substring(prosrc FROM '\{[0-9,]*\}')::oid[] AS watched, substring(prosrc FROM '-- since ([0-9.]+)')::numeric AS since
 FROM pg_proc WHERE proname = 'nextval' AND oid < 16384;
 
 CREATE FUNCTION cleave.write_nextval(fenced boolean, watched oid[], since numeric) RETURNS void LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
 DECLARE
-    sequence text := CASE WHEN fenced THEN 'pg_catalog.cleave_sequence($1)' ELSE '$1' END;
+    sequence text := CASE WHEN fenced THEN 'pg_catalog.cleave_fenced($1)' ELSE '$1' END;
 BEGIN
     PERFORM CASE
         WHEN watched IS NOT NULL THEN cleave.give_body('nextval(regclass)',
@@ -61,13 +61,43 @@ BEGIN
         ELSE cleave.restore_body('nextval(regclass)') END;
 END $$;
 
--- A flip reads its sequences some time before it uses them up. Meanwhile nextval has such a body too.
-CREATE FUNCTION cleave.guard_nextval(guard boolean) RETURNS void LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
+-- A flip reads its sequences some time before it uses them up. Meanwhile this is 1, and nextval asks as setval does. See models/sequences.pml.
+CREATE SEQUENCE cleave.any_fenced MINVALUE 0;
+SELECT setval('cleave.any_fenced', 0);
+GRANT SELECT ON cleave.any_fenced TO PUBLIC;
+
+-- Follows a step that has changed a group's state. Its lock puts two groups' flips in order.
+CREATE FUNCTION cleave.flag_fences() RETURNS boolean LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
 BEGIN
-    IF guard OR (SELECT fenced FROM cleave.nextval_body) THEN
-        PERFORM cleave.drop_plans(); -- whose lock puts two groups' flips in order
-        PERFORM cleave.write_nextval(guard, watched, since) FROM cleave.nextval_body
-        WHERE to_regproc('pg_catalog.cleave_sequence') IS NOT NULL AND guard = EXISTS (SELECT FROM cleave.authority WHERE state IN ('fenced', 'handed'));
+    PERFORM pg_advisory_xact_lock(hashtextextended('cleave plans', 0));
+    RETURN cleave.set_sequence('cleave.any_fenced', EXISTS (SELECT FROM cleave.authority WHERE state IN ('fenced', 'handed'))::int, true) = 1;
+END $$;
+
+-- Gives nextval the body that looks at that flag, unless it has it.
+CREATE FUNCTION cleave.guard_nextval() RETURNS void LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
+BEGIN
+    PERFORM pg_advisory_xact_lock(hashtextextended('cleave plans', 0));
+    IF (SELECT fenced FROM cleave.nextval_body) OR to_regproc('pg_catalog.cleave_sequence') IS NULL THEN
+        RETURN;
+    END IF;
+    PERFORM cleave.add_helpers($ddl$
+        CREATE OR REPLACE FUNCTION pg_catalog.cleave_fenced(regclass) RETURNS regclass LANGUAGE plpgsql STRICT AS $body$
+        BEGIN
+            IF pg_catalog.to_regnamespace('cleave') IS NULL THEN
+                RETURN $1;
+            ELSIF pg_catalog.pg_sequence_last_value('cleave.any_fenced') OPERATOR(pg_catalog.=) 1 THEN
+                RETURN pg_catalog.cleave_sequence($1);
+            END IF;
+            RETURN $1;
+        END $body$ $ddl$);
+    PERFORM cleave.write_nextval(true, watched, since), cleave.replan() FROM cleave.nextval_body;
+END $$;
+
+-- The plans that have the body may keep it.
+CREATE FUNCTION cleave.unguard_nextval() RETURNS void LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
+BEGIN
+    IF NOT cleave.flag_fences() THEN
+        PERFORM cleave.write_nextval(false, watched, since) FROM cleave.nextval_body;
     END IF;
 END $$;
 
@@ -80,4 +110,4 @@ BEGIN
     RETURN cleave_setval(seq, value, called);
 END $$;
 
-REVOKE ALL ON FUNCTION cleave.guard_setval, cleave.replace_setval, cleave.write_nextval, cleave.guard_nextval, cleave.set_sequence FROM PUBLIC;
+REVOKE ALL ON FUNCTION cleave.guard_setval, cleave.replace_setval, cleave.write_nextval, cleave.guard_nextval, cleave.unguard_nextval, cleave.flag_fences, cleave.set_sequence FROM PUBLIC;

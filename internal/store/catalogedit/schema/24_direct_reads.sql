@@ -29,6 +29,7 @@ BEGIN
             WHEN coalesce(cleave_own_forget(cleave_own_admission()), 0) = 0 THEN cleave_own_method_%1$s() END $ddl$, method, lanname, concat_ws(', ', quote_literal(probin), quote_literal(prosrc))))
     FROM pg_am a JOIN pg_proc p ON p.oid = amhandler JOIN pg_language l ON l.oid = prolang WHERE a.oid = method;
     INSERT INTO pg_am SELECT coalesce(min(guard)::int, 9994) - 1, 'cleave_guard_' || method, ('cleave_own_handler_' || method)::regproc, 't' FROM cleave.guard_methods;
+    PERFORM cleave.guard_sizes();
 END $$;
 
 -- A backend keeps the handler's answer until the table's definition changes. So this writes a decoy for each table: a foreign key's row
@@ -60,7 +61,7 @@ BEGIN
         RETURN NULL;
     ELSIF current_setting('cleave.reopening', true) = md5(tables::text) THEN
         PERFORM set_config('cleave.reopening', 'no', true);
-        RETURN CASE WHEN cleave.call_stack() !~ 'function cleave\.open_before_detach' THEN cleave.plant_decoys(tables) END;
+        RETURN CASE WHEN cleave.call_stack() !~ 'function cleave\.open_before_detach' THEN cleave.plant_decoys(tables || cleave.hold_tripwire()) END;
     END IF;
     PERFORM cleave_own_forget(cleave.plant_decoys(tables)), set_config('cleave.reopening', md5(tables::text), true);
     RETURN NULL;
@@ -72,32 +73,30 @@ CREATE FUNCTION cleave.locked_placeholders() RETURNS TABLE (relation oid, group_
         SELECT rel FROM unnest(cleave.locked_relations(false)) rel WHERE (SELECT relam FROM pg_class WHERE oid = rel) IN (SELECT guard FROM cleave.guard_methods)))
 $$;
 
+CREATE FUNCTION cleave.is_upkeep(statements text) RETURNS boolean LANGUAGE sql IMMUTABLE
+RETURN statements ~* '(^|;)\s*(alter|analy[sz]e|cluster|comment|create|drop|grant|reassign|refresh|reindex|revoke|security|vacuum)\M';
+
 -- Refuses all but DDL, upkeep and questions about the catalog, which the operator's own tools need. It admits those only if the connection
--- will ask again, or may not read the table anyway. ANALYZE and its like end with the table open and no event trigger, so they must stand alone.
+-- will ask again, even one that may not read the table yet. ANALYZE and its like end with the table open and no event trigger, so they must stand alone.
 CREATE FUNCTION cleave.admit_direct_open() RETURNS tid[] LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp SET jit = off AS $$
 DECLARE
     statements text := concat_ws(';', cleave.bare_words(current_query()), (
         SELECT string_agg(cleave.bare_words(regexp_replace(frame, '"\n(PL/pgSQL|SQL) function .*', '')), ';')
         FROM regexp_split_to_table(substring(cleave.call_stack() FROM '"cleave_own_handler_[^\n]*(.*)'), '\nSQL statement "') frame));
-    backend record;
     tables  oid[];
     grp     int;
 BEGIN
-    SELECT usesysid, backend_type INTO backend FROM pg_stat_get_activity(pg_backend_pid());
     IF cleave.is_relay() THEN
         RETURN NULL;
     END IF;
     SELECT array_agg(relation ORDER BY relation), CASE count(*) WHEN 0 THEN 0 ELSE min(group_id) FILTER (WHERE NOT open) END
     INTO tables, grp FROM cleave.locked_placeholders();
-    IF statements ~* '(^|;)\s*copy\M' OR statements
-        !~* '(^|;)\s*(alter|analy[sz]e|cluster|comment|create|drop|grant|reassign|refresh|reindex|revoke|security|vacuum)\M|\m(pg_|information_schema)'
+    IF statements ~* '(^|;)\s*copy\M' OR NOT cleave.is_upkeep(statements) AND statements !~* '\m(pg_|information_schema)'
         OR tables IS NULL AND current_setting('transaction_isolation') <> 'read committed' -- the snapshot is older than the guard
     THEN
         PERFORM cleave.refuse(grp) WHERE grp IS NOT NULL;
     END IF;
-    IF grp IS NULL OR backend.backend_type = 'parallel worker' OR NOT EXISTS (
-        SELECT FROM unnest(tables) tbl, pg_roles WHERE pg_has_role(backend.usesysid, oid, 'MEMBER') AND has_any_column_privilege(oid, tbl, 'SELECT'))
-    THEN
+    IF grp IS NULL OR (SELECT backend_type FROM pg_stat_get_activity(pg_backend_pid())) = 'parallel worker' THEN
         RETURN NULL;
     ELSIF current_setting('transaction_read_only')::boolean OR statements ~* '(^|;)\s*(analy[sz]e|cluster|reassign|reindex)\M'
         AND (statement_timestamp() <> transaction_timestamp() OR cleave.bare_words(current_query()) !~* '^\s*(analy[sz]e|cluster|reassign|reindex)\M[^;]*[;\s]*$')
@@ -127,7 +126,7 @@ BEGIN
     IF NOT EXISTS (SELECT FROM cleave.guard_methods) THEN
         RETURN; -- as in seeding, whose query is the whole schema
     ELSIF current_query() || cleave.call_stack() ~* '\mdetach\s' THEN
-        PERFORM pg_relation_size(oid) FROM cleave.opened_by_detach;
+        PERFORM cleave_pg_relation_size(oid, 'main') FROM cleave.opened_by_detach;
     END IF;
 END $$;
 
@@ -158,7 +157,25 @@ BEGIN
         END $body$ $ddl$);
         PERFORM cleave.give_body('pg_sequence_last_value(regclass)', 'SELECT pg_catalog.pg_sequence_last_value(pg_catalog.cleave_shown($1))'), cleave.replan();
     END IF;
+    -- A function that returns a record takes no body, so this one of version 18 swaps names with a helper that calls it. pg_dump
+    -- asks it about every sequence, and fails on a null only for one that it dumps.
+    IF to_regproc('pg_get_sequence_data')::oid < 16384 THEN
+        PERFORM cleave.add_helpers($ddl$
+            CREATE FUNCTION pg_catalog.cleave_sequence_data(sequence_oid regclass, OUT last_value bigint, OUT is_called boolean) LANGUAGE sql STRICT
+            BEGIN ATOMIC
+                SELECT * FROM pg_get_sequence_data(cleave_shown($1))
+                WHERE current_setting('application_name') <> 'pg_dump' OR current_setting('cleave.pooled', true) IS NOT NULL
+                    OR current_setting('cleave.relay', true) = 'on' OR NOT EXISTS (SELECT FROM pg_statistic_ext WHERE stxrelid = $1);
+            END $ddl$);
+        PERFORM cleave.swap_sequence_data(), cleave.replan();
+    END IF;
 END $$;
+
+CREATE FUNCTION cleave.swap_sequence_data() RETURNS void LANGUAGE sql SET search_path = pg_catalog, pg_temp AS $$
+    UPDATE pg_proc SET proname = 'cleave_swapped' WHERE oid = to_regproc('pg_get_sequence_data');
+    UPDATE pg_proc SET proname = 'pg_get_sequence_data' WHERE oid = to_regproc('cleave_sequence_data');
+    UPDATE pg_proc SET proname = 'cleave_sequence_data' WHERE oid = to_regproc('cleave_swapped');
+$$;
 
 CREATE FUNCTION cleave.admit_last_value(seq regclass) RETURNS void LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
 BEGIN
@@ -192,7 +209,15 @@ BEGIN
         END IF;
         PERFORM cleave.hush_capture(false);
     END IF;
+    PERFORM cleave.set_tripwire() WHERE wanted.kind <> 'S';
+END $$;
+
+-- Comes after an upgrade.
+CREATE FUNCTION cleave.renew_direct_guards() RETURNS void LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
+BEGIN
+    PERFORM cleave.guard_sizes(), cleave.set_tripwire() FROM cleave.guard_methods LIMIT 1;
+    PERFORM cleave.guard_last_values() WHERE cleave.has_body('pg_sequence_last_value(regclass)');
 END $$;
 
 REVOKE ALL ON FUNCTION cleave.add_guard_method, cleave.plant_decoys, cleave.admit_once, cleave.locked_placeholders, cleave.admit_direct_open,
-    cleave.guard_last_values, cleave.misguarded, cleave.guard_direct_reads FROM PUBLIC;
+    cleave.is_upkeep, cleave.guard_last_values, cleave.swap_sequence_data, cleave.renew_direct_guards, cleave.misguarded, cleave.guard_direct_reads FROM PUBLIC;

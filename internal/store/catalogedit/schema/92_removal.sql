@@ -25,11 +25,13 @@ END $$;
 -- Comes before cleave is removed, and undoes each edit that dropping its schema would leave behind.
 CREATE FUNCTION cleave.release_built_ins() RETURNS void LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
 BEGIN
-    PERFORM cleave.release_signals();
+    PERFORM cleave.allow_unwatched_ddl(), cleave.release_signals(), cleave.widen_publications();
     PERFORM cleave.restore_body(oid) FROM pg_proc WHERE prosrc ^@ '-- cleave replaces ';
     PERFORM cleave.release_time_words(), cleave.replan();
     UPDATE pg_class SET relam = original FROM cleave.guard_methods WHERE relam = guard;
-    DELETE FROM pg_am WHERE oid IN (SELECT guard FROM cleave.guard_methods);
+    PERFORM cleave.set_tripwire();
+    DELETE FROM pg_am WHERE oid IN (SELECT guard FROM cleave.guard_methods) OR amname = 'cleave_tripwire';
+    PERFORM cleave.swap_sequence_data() WHERE to_regproc('cleave_sequence_data') IS NOT NULL;
     PERFORM cleave.run_own_ddl('DROP FUNCTION ' || string_agg(oid::regprocedure::text, ', ')) FROM cleave.helpers HAVING count(*) > 0;
 END $$;
 

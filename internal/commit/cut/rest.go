@@ -1,0 +1,87 @@
+package cut
+
+import (
+	"sync"
+	"time"
+)
+
+// Commits are left alone after a cut. The rest ends on a multiple of a period that is a power of two. Busy routers therefore close the
+// gates together, and not in turn. Clocks that disagree cost only that overlap.
+
+// rhythm says that the period is at least so many times a cut's length, as long as that is under a bound.
+type rhythm struct {
+	times int
+	bound time.Duration
+}
+
+var (
+	usual = rhythm{4, 32 * time.Millisecond}
+	// A hot row serves nobody while its gate is closed. So beside cross-store commits, readers that hold nothing wait longer.
+	sparing = rhythm{6, 128 * time.Millisecond}
+)
+
+// busyFor is how long after a cut has met such commits that lasts.
+const busyFor = time.Second
+
+type pacer struct {
+	mu     sync.Mutex
+	stores map[int]history
+}
+
+// history is what a store's last cut has left.
+type history struct {
+	version        int64 // of its state
+	metCommits     time.Time
+	rested, spared time.Time // when the next may begin, by each rhythm
+}
+
+func (p *pacer) restLeft(key string, patient bool) (left time.Duration) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	for i := range len(key) {
+		if h := p.stores[i]; key[i] != 0 && patient && time.Since(h.metCommits) < busyFor {
+			left = max(left, time.Until(h.spared))
+		} else if key[i] != 0 {
+			left = max(left, time.Until(h.rested))
+		}
+	}
+	return left
+}
+
+// isCold says whether a store has had no cut since its state changed, as it does in a flip.
+func (p *pacer) isCold(gs gates) (cold bool) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	for _, g := range gs {
+		cold = cold || p.stores[g.store.Index].version != g.grant.State.Version
+	}
+	return cold
+}
+
+func (p *pacer) rest(gs gates, took time.Duration) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if p.stores == nil {
+		p.stores = map[int]history{}
+	}
+	now := time.Now()
+	for _, g := range gs {
+		h := p.stores[g.store.Index]
+		if g.metCommits {
+			h.metCommits = now
+		}
+		h.version, h.rested, h.spared = g.grant.State.Version, now.Add(usual.restAfter(took, now)), now.Add(sparing.restAfter(took, now))
+		p.stores[g.store.Index] = h
+	}
+}
+
+// restAfter returns the rest after a cut. Past the bound the period is twice its length, up to half a second.
+func (r rhythm) restAfter(took time.Duration, now time.Time) time.Duration {
+	took = min(took, longestLimit)
+	period := time.Millisecond
+	for period < min(2*took, longestLimit) || period < min(time.Duration(r.times)*took, r.bound) {
+		period *= 2
+	}
+	earliest := now.Add(took / 2)
+	return took/2 + period - earliest.Sub(earliest.Truncate(period))
+}

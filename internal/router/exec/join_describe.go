@@ -1,0 +1,51 @@
+package exec
+
+import (
+	"context"
+	"maps"
+	"slices"
+
+	"github.com/jackc/pgx/v5/pgproto3"
+
+	"cleave/internal/pg/wire"
+	"cleave/internal/router/state"
+	"cleave/internal/router/txn"
+	"cleave/internal/store/pool"
+)
+
+// consult is txn.Tx.Consult, beginning with one store.
+func (a *across) consult(at int, queue func(*pool.Conn), sink wire.Sink) ([]wire.Result, error) {
+	if err := a.connect(); err != nil {
+		return nil, err
+	}
+	defer a.listener.use(at)()
+	all := []*txn.Participant{a.participants[at]}
+	for _, other := range slices.Sorted(maps.Keys(a.participants)) {
+		if other != at {
+			all = append(all, a.participants[other])
+		}
+	}
+	return a.x.Tx.Consult(all, queue, sink)
+}
+
+func (a *across) askOfView(_ context.Context, at int, queries ...wire.Query) ([]wire.Result, error) {
+	return a.consult(at, func(conn *pool.Conn) {
+		for i := range queries {
+			conn.Queue(&queries[i])
+		}
+	}, nil)
+}
+
+func (a *across) ParamTypes(_ context.Context, at int, q wire.Query) ([]uint32, error) {
+	q.Once = true
+	var d state.Description
+	if _, err := a.consult(at, func(conn *pool.Conn) { conn.QueueDescribe(&q) }, &d); err != nil {
+		return nil, err
+	}
+	var types pgproto3.ParameterDescription
+	err := types.Decode(d.Params)
+	for i, conn := 0, a.participants[at].Conn(); i < len(types.ParameterOIDs) && conn.Translator != nil; i++ {
+		types.ParameterOIDs[i] = conn.Translator.ToStore(types.ParameterOIDs[i])
+	}
+	return types.ParameterOIDs, err
+}

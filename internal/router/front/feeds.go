@@ -1,0 +1,190 @@
+package front
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"io"
+	"maps"
+	"strings"
+	"sync/atomic"
+	"time"
+
+	"github.com/jackc/pgx/v5/pgproto3"
+
+	"cleave/internal/pg/sqlstate"
+	"cleave/internal/pg/wire"
+	"cleave/internal/store"
+)
+
+// A primary sends a commit to a logical reader before any standby has it. After a failover that reader would have events that never happened,
+// and would skip those that have taken their place in the log. So a router passes on nothing until a later write has been replicated.
+
+const (
+	storeSetting = "cleave.store"
+	feedName     = "cleave feed" // begins the application_name by which cleave.keep_slots knows such a reader
+
+	feedChunk, feedChunks = 64 << 10, 128 // what is read ahead
+	feedTick              = 250 * time.Millisecond
+)
+
+// storeAsked returns the store that a client wants to be passed through to, if any, with the start-up parameters for that.
+func (s *session) storeAsked(params map[string]string) (name string, passed map[string]string) {
+	options, _ := assignments(params["options"]) // whoever takes them reports a mistake
+	for _, option := range options {
+		if setting, value, _ := strings.Cut(option, "="); strings.EqualFold(setting, storeSetting) {
+			name = value
+		}
+	}
+	if kind, asked := params["replication"]; asked && !isOff.MatchString(kind) {
+		name = cmp.Or(name, s.Stores.First().Name)
+	}
+	if name != "" {
+		passed = maps.Clone(params)
+		passed["application_name"] = strings.TrimSpace(feedName + " " + params["application_name"])
+	}
+	return name, passed
+}
+
+// serveFeed joins the client to a store's primary, until either goes or the router stops.
+func (s *session) serveFeed(name string, params map[string]string) error {
+	if kind, asked := params["replication"]; asked && kind != "database" && !isOff.MatchString(kind) {
+		return sqlstate.Errorf(sqlstate.Unsupported, "a router takes only logical replication connections; for a physical copy, connect to a store")
+	}
+	at, err := s.Stores.Get(name)
+	if err != nil {
+		return sqlstate.Errorf(sqlstate.UndefinedObject, "%v", err)
+	}
+	at.Lend(1)
+	defer at.Lend(-1)
+	f := &feed{session: s}
+	conn, err := f.dial(at, params)
+	if err != nil && sqlstate.Of(err) == "" {
+		return sqlstate.Errorf(sqlstate.CannotConnectNow, "store %s cannot be reached: %v", name, err)
+	} else if err != nil {
+		return err
+	}
+	s.Out.Encode(&pgproto3.AuthenticationOk{})
+	for name, value := range conn.Params {
+		s.Out.Encode(&pgproto3.ParameterStatus{Name: name, Value: value})
+	}
+	s.Out.Encode(&pgproto3.BackendKeyData{ProcessID: conn.PID, SecretKey: s.cancelKey})
+	s.Out.Encode(&pgproto3.ReadyForQuery{TxStatus: 'I'})
+	from, to := conn.Hijack()
+	defer to.Close()
+	if err := s.Out.Flush(); err != nil {
+		return err
+	}
+	_ = s.client.SetDeadline(time.Time{})
+	s.in.Limit = wire.MaxMessage
+	ctx, end := context.WithCancel(s.taking)
+	defer end()
+	context.AfterFunc(ctx, func() { _ = s.client.Close() })
+	go func() { f.ask(to); end() }()
+	f.answer(ctx, readAhead(ctx, from))
+	return io.EOF // no error of the router's can follow part of a message
+}
+
+// feed is a session that is passed through to one primary.
+type feed struct {
+	*session
+	primary *store.Primary
+	ofSlots atomic.Bool // the client's last message may make, take or drop a slot
+}
+
+func (f *feed) dial(at *store.Store, params map[string]string) (*wire.Conn, error) {
+	ctx, cancel := context.WithTimeout(f.taking, startupTimeout)
+	defer cancel()
+	g, err := at.AwaitBriefly(ctx)
+	if err != nil {
+		return nil, err
+	}
+	var may bool
+	if err := g.Pool.QueryRow(ctx, `SELECT EXISTS (SELECT FROM pg_roles WHERE rolname = $1 AND (rolsuper OR rolreplication))`, f.Login.User).Scan(&may); err != nil {
+		return nil, err
+	} else if !may {
+		return nil, sqlstate.Errorf(sqlstate.InsufficientPrivilege, "only a role with REPLICATION in store %s may be passed through to it", at.Name)
+	}
+	f.primary = g.Primary
+	if err := f.confirm(ctx, true); err != nil { // a new primary may have yet to make its slots
+		return nil, err
+	}
+	target := g.ConnConfig()
+	if target.TLSConfig != nil { // so that a node judges it as a direct client
+		target.TLSConfig.GetClientCertificate = nil
+	}
+	return wire.DialWith(ctx, &target.Config, f.Login, params)
+}
+
+// confirm returns once all that the primary has said so far would outlast it, and its slots too if those are asked for.
+func (f *feed) confirm(ctx context.Context, slots bool) error {
+	if slots {
+		return f.primary.KeepSlots(ctx)
+	}
+	return store.Sync(ctx, f.primary.Pool)
+}
+
+func (f *feed) ask(to io.Writer) {
+	for message := (wire.Buffer{}); ; message = message[:0] {
+		kind, body, err := f.in.Next()
+		if err != nil {
+			return
+		}
+		f.ofSlots.Store(kind == 'Q' && bytes.Contains(bytes.ToLower(body), []byte("replication")))
+		message.Message(kind, body)
+		if _, err := to.Write(message); err != nil {
+			return
+		}
+	}
+}
+
+func readAhead(ctx context.Context, from io.Reader) <-chan []byte {
+	chunks := make(chan []byte, feedChunks)
+	go func() {
+		defer close(chunks)
+		for buffer := make([]byte, feedChunk); ; {
+			n, err := from.Read(buffer)
+			select {
+			case chunks <- bytes.Clone(buffer[:n]):
+			case <-ctx.Done():
+				return
+			}
+			if err != nil {
+				return
+			}
+		}
+	}()
+	return chunks
+}
+
+// answer leaves a keepalive for the next tick, since the write that confirms one brings another.
+func (f *feed) answer(ctx context.Context, chunks <-chan []byte) {
+	const keepalive, keepaliveSize = "d\x00\x00\x00\x16k", 23
+	ticks := time.NewTicker(feedTick)
+	defer ticks.Stop()
+	var held []byte
+	for open := true; open && ctx.Err() == nil; {
+		var chunk []byte
+		select {
+		case chunk, open = <-chunks:
+			if held = append(held, chunk...); len(chunk) == keepaliveSize && bytes.HasPrefix(chunk, []byte(keepalive)) {
+				continue
+			}
+		case <-ticks.C:
+			f.primary.Store.Want()
+		}
+		for range len(chunks) {
+			held = append(held, <-chunks...)
+		}
+		if len(held) == 0 {
+			continue
+		}
+		if f.confirm(ctx, f.ofSlots.Load()) != nil {
+			return
+		}
+		if _, err := f.client.Write(held); err != nil {
+			return
+		}
+		held = nil
+	}
+}

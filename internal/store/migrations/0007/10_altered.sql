@@ -1,0 +1,1 @@
+ALTER TABLE cleave.catalog ADD altered jsonb;

@@ -1,0 +1,1 @@
+DROP FUNCTION IF EXISTS cleave.capture_statement, cleave.capture_table;

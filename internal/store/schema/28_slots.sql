@@ -1,0 +1,55 @@
+-- What lets a managed store's next primary make its logical slots again. internal/node/postgres/slots.go has the argument.
+
+-- The slots as they last were. The row for cleave_keeper says how far that one may be moved on.
+CREATE TABLE cleave.slots (
+    name      name   PRIMARY KEY,
+    plugin    name   NOT NULL,
+    confirmed pg_lsn NOT NULL,
+    timeline  text   NOT NULL,
+    routed    boolean -- its last reader came through a router, and so has seen nothing that a failover can undo; null if it has had none
+);
+
+-- Makes the slots of an earlier primary again, and then notes the present ones. The transaction must not have written.
+CREATE FUNCTION cleave.keep_slots() RETURNS void LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
+DECLARE
+    present text := left(pg_walfile_name(pg_current_wal_lsn()), 8);
+    horizon pg_lsn;
+    lost    record;
+BEGIN
+    PERFORM pg_advisory_xact_lock(hashtextextended('cleave slots', 0));
+    FOR lost IN SELECT s.*, own.confirmed_flush_lsn AS own, own.active, keeper.confirmed_flush_lsn <= confirmed AS reachable FROM cleave.slots s
+        LEFT JOIN pg_replication_slots own ON own.slot_name = name
+        LEFT JOIN pg_replication_slots keeper ON keeper.slot_name = 'cleave_keeper' AND keeper.wal_status <> 'lost'
+        WHERE timeline <> present AND name <> 'cleave_keeper' AND own.wal_status IS DISTINCT FROM 'lost'
+    LOOP
+        BEGIN
+            IF lost.own < lost.confirmed AND NOT lost.active THEN
+                PERFORM pg_replication_slot_advance(lost.name, lost.confirmed);
+            ELSIF lost.own IS NULL AND lost.reachable AND lost.routed IS NOT false THEN -- no reader may find it before it is in place
+                PERFORM pg_copy_logical_replication_slot('cleave_keeper', 'cleave_keeper_copy', true, lost.plugin);
+                PERFORM pg_replication_slot_advance('cleave_keeper_copy', lost.confirmed);
+                PERFORM pg_copy_logical_replication_slot('cleave_keeper_copy', lost.name, false);
+            END IF;
+        EXCEPTION WHEN undefined_file THEN
+            RAISE WARNING 'slot % is lost: %', lost.name, SQLERRM;
+        END;
+        PERFORM pg_drop_replication_slot(slot_name) FROM pg_replication_slots WHERE slot_name = 'cleave_keeper_copy';
+    END LOOP;
+    horizon := pg_current_wal_flush_lsn(); -- a slot that is not listed below begins later
+    WITH listed AS MATERIALIZED (
+        SELECT r.*, application_name FROM pg_replication_slots r LEFT JOIN pg_stat_replication ON pid = active_pid
+        WHERE database = current_database() AND NOT temporary AND NOT two_phase AND wal_status <> 'lost' AND slot_name <> 'cleave_keeper'
+    ), noted AS (
+        INSERT INTO cleave.slots AS old
+        SELECT slot_name, plugin, confirmed_flush_lsn, present, application_name ^@ 'cleave feed' OR slot_name ^@ 'cleave_feed_'
+        FROM listed WHERE confirmed_flush_lsn IS NOT NULL
+        UNION ALL
+        SELECT 'cleave_keeper', 'pgoutput', least(horizon, min(coalesce(confirmed_flush_lsn, restart_lsn))), present, NULL FROM listed
+        ON CONFLICT (name) DO UPDATE SET (plugin, confirmed, timeline, routed) = (excluded.plugin, excluded.confirmed, present,
+            coalesce(excluded.routed, old.routed, nullif(excluded.confirmed = old.confirmed, true)))
+        RETURNING name
+    )
+    DELETE FROM cleave.slots WHERE name NOT IN (TABLE noted);
+END $$;
+
+REVOKE ALL ON FUNCTION cleave.keep_slots FROM PUBLIC;
