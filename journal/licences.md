@@ -1,5 +1,7 @@
 # How can a row be handed on before its order is decided, and P6 still hold?
 
+Loans have since [left the product](no-loans.md).
+
 A [borrower](loans.md) is shown a value that undecided orders will leave. On one PostgreSQL those would be committed by then, so whoever begins afterwards must see them.
 [A script](bugs/borrower-sees-an-order-that-others-miss.md) showed a later reader missing one, with no fault.
 
@@ -31,7 +33,7 @@ it there in its deciding pipeline. A wait also has a bound, after which the queu
 Both times a client has been shown a value that another then misses. That is an early answer which has turned out false, so it gets `40001`, for a `ROLLBACK` too.
 
 While the decider is down, no licence can be revoked. To refuse every write until it is back would be safe, but one store's outage would then stop all the others.
-So a write of unrelated tables [strands](../internal/hot/licence/stranded.go) the licence, by a mark in the other stores, and the burden passes to the statements that read several tables.
+So a write of unrelated tables strands the licence, by a mark in the other stores, and the burden passes to the statements that read several tables.
 Each of those compares its stores' leases before and after, which takes no round trip. A procedure that commits by itself and overlaps a stranding gets `08007`.
 
 The queue takes a licence once borrowers have waited behind eight orders within 2 s, and gives it back 2 s after the last such time.

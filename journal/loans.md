@@ -1,11 +1,13 @@
 # Can a checkout that needs the hot row's value keep up with one PostgreSQL?
 
+Loans have since [left the product](no-loans.md).
+
 Most real checkouts lock their stock, or read it from the update. As [holders](holders.md) they kept the row through two replicated writes, and ran at 0.26-0.32 of one store's rate.
 The aim was 1.0, with no delay and at a round trip of 1 ms. This is the first design, which missed that. [Its trips were then moved](trips-ahead.md) out of the row's way.
 
 ## The design
 
-The queue [lends](../internal/hot/queue/loan.go) the row, with the columns that those ahead have changed. A store evaluates the borrower's statement over the stored row with those laid on top.
+The queue lends the row, with the columns that those ahead have changed. A store evaluates the borrower's statement over the stored row with those laid on top.
 It also returns the columns that the statement has read. The batch compares them under the real lock, as an update that must miss, so it needed no new kind of step.
 Nothing rests on the queue's memory, and a direct writer or a second queue costs only a `40001`.
 
@@ -36,7 +38,7 @@ Orders/s on one machine with 32 cores and 24 clients, in single runs.
 | --- | --- | --- |
 | One PostgreSQL | 1,240; 386 | 1,050; 278 |
 | Loans, with each statement evaluated in the store | 634; 215 | 464; 139 |
-| Whole numbers [reckoned](../internal/hot/shape/reckon.go) in the router | 654; 250 | 570; 181 |
+| Whole numbers reckoned in the router | 654; 250 | 570; 181 |
 
 Those ratios of 0.53-0.65 are from before two more trips were taken out of the first statement. Afterwards only four busy cores were used, at R = 3 ms, in three runs in turn with one PostgreSQL.
 `RETURNING` gave 0.49-0.53, reading back 0.57-0.65 and `FOR UPDATE` 0.71-0.75. Why `RETURNING` is furthest from its roofline has not been traced.

@@ -1,5 +1,7 @@
 # Can a borrower's row be spared the trips that its client did not make?
 
+Loans have since [left the product](no-loans.md).
+
 [Loans](loans.md) had a roofline of 0.8 of one store's rate, and reached 0.53-0.65. The aim is 1.0. **It is missed in five cases of six.** R is a round trip.
 
 | While a checkout with `RETURNING` has the hottest row | At first | Now |
@@ -14,10 +16,10 @@ So the roofline is now a little over 1.0 at a round trip of 1 ms. With no delay 
 
 ## The changes
 
-1. **[Guess the next statement](../internal/router/deferral/ahead.go).** A checkout names its products in its order's lines before it locks them, and stores the values that it was shown. A router learns which earlier value each
+1. **Guess the next statement.** A checkout names its products in its order's lines before it locks them, and stores the values that it was shown. A router learns which earlier value each
    parameter has always had. It then makes that statement's trips while the last answer is on its way. Only an identical rehearsal uses the outcome, so a wrong guess costs only the trip.
    The queue grants such a request at once or not at all, and gets it back after 5 ms or before the transaction waits for anything. So it adds no deadlock.
-2. **[Read further rows while waiting in line](../internal/router/deferral/forerun.go).** If another borrower has had such a row meanwhile, the queue gives the value that its batch has left.
+2. **Read further rows while waiting in line.** If another borrower has had such a row meanwhile, the queue gives the value that its batch has left.
 3. **Probe only the keys.** The insert's rows come from another transaction's rehearsal, and the store runs two index lookups in place of the whole of one.
 4. **Keep new borrowers off the second row** of whoever is next in a longer line, for 50 ms at most.
 

@@ -22,7 +22,6 @@ const (
 type Habit struct {
 	precedes atomic.Pointer[[]string] // the tables whose rows they update next; nil until one has got that far, or ended
 	underWay atomic.Int32
-	Lending
 	Visits
 	Spread Spread
 

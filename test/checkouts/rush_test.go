@@ -11,7 +11,7 @@ import (
 	"cleave/internal/testkit/clustertest"
 )
 
-// rushSize clients make routers take rows on loan, and answer blind updates from allotments.
+// rushSize clients make routers answer blind updates from allotments.
 const rushSize = 3 * crowdSize
 
 // rush is a large crowd. Each time that a checkout has been shown the first product's stock, another connection looks for the orders
@@ -95,9 +95,10 @@ func TestRushesThroughFaults(t *testing.T) {
 	subject, reference, router := fill(t, cluster, checkouts), newPlain(t, 1, checkouts)[0], cluster.Dev.Config.Routers[0].Name
 	victims := []string{cluster.Dev.Config.Routers[1].Name, cluster.Dev.Config.Coordinators[0].Name, "", ""}
 	for i, c := range checkouts {
-		metric := c.pick("kind", `cleave_hot_loans_total{handed_on="true".*}`, map[string]string{"blind": "cleave_hot_allotted_total"})
 		for _, f := range conduct(c, subject, reference, func(tr *trial, plain *site) {
-			for before, deadline := cluster.Metric(router, metric), time.Now().Add(2*time.Minute); cluster.Metric(router, metric) == before; {
+			const metric = "cleave_hot_allotted_total"
+			before, deadline := cluster.Metric(router, metric), time.Now().Add(2*time.Minute)
+			for tr.rush(nil); c.is("kind", "blind") && cluster.Metric(router, metric) == before; {
 				require.True(t, time.Now().Before(deadline), "%s: no rush has raised %s", c, metric)
 				tr.rush(nil)
 			}

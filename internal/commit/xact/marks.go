@@ -4,7 +4,6 @@ import (
 	"context"
 	"log/slog"
 	"slices"
-	"strings"
 	"sync"
 
 	"github.com/jackc/pgx/v5"
@@ -25,12 +24,6 @@ const (
 	QueuedMark  = "=" // ids are drawn in the order of a queue for its rows, which all who lock those must ask
 )
 
-// LicenceMark begins the name of each licence, and is the relation that lists them. See package licence.
-const LicenceMark = "~"
-
-// IsLicence says whether a mark is one of a licence's.
-func IsLicence(mark string) bool { return strings.HasPrefix(mark, LicenceMark) }
-
 // NoTable is marked for a participant that has changed no table's rows, so that a barrier on the whole store waits for its
 // locks or large objects. No table has this name.
 const NoTable = "-"
@@ -47,7 +40,7 @@ func SchemaCrossed(state *store.State) bool {
 }
 
 func isDecider(mark string) bool {
-	return mark != JoinedMark && mark != WatchedMark && mark != QueuedMark && !IsLicence(mark)
+	return mark != JoinedMark && mark != WatchedMark && mark != QueuedMark
 }
 
 // Joined says whether a commit that wrote the table must take the gate.

@@ -46,7 +46,6 @@ type Txn struct {
 	queue  string   // the name of the one that has last answered
 	notes  []Note   // for its next request
 	traces []Traced // likewise
-	undoes int      // likewise
 	stays  []queue.Stay
 
 	granted time.Time     // when it was first granted rows to hold
@@ -94,7 +93,6 @@ func (c *Client) Ask(ctx context.Context, t *Txn, stores []int, r *Request, know
 			}
 		}
 		if reply, err = c.ask(ctx, *t, stores, r, known); err == nil {
-			t.queue, t.notes, t.traces, t.undoes = reply.Queue, nil, nil, 0
 			if reply.Verdict == queue.Granted {
 				t.noteGranted(r.Want, &reply, time.Since(asked))
 			}
@@ -137,7 +135,7 @@ func (c *Client) ask(ctx context.Context, t Txn, stores []int, r *Request, known
 		}
 	})()
 	defer time.AfterFunc(reachEvery*5, func() { c.watchReach(calling, t.at, stores, stop) }).Stop()
-	for r.Txn, r.Notes, r.Traces, r.Undoes, r.Bodies = t.id, t.notes, t.traces, t.undoes, nil; ; {
+	for r.Txn, r.Notes, r.Traces, r.Bodies = t.id, t.notes, t.traces, nil; ; {
 		text, err := t.at.Call(calling, method, encode(r))
 		if reply = (Reply{}); err == nil {
 			err = decoding.Unmarshal(text, &reply)
@@ -171,22 +169,6 @@ func (t *Txn) Drawn(turn int, last bool) {
 	if t.at != nil {
 		t.at.Tell(method, encode(&Request{Txn: t.id, Drew: &Drew{Turn: turn, Last: last}}))
 	}
-}
-
-// Undoer returns a function that gives back what a try has been granted. Any goroutine may call that.
-func (t *Txn) Undoer(try int) func() {
-	at, id := t.at, t.id
-	return func() {
-		if at != nil {
-			at.Tell(method, encode(&Request{Txn: id, Undoes: try}))
-		}
-	}
-}
-
-// Undo does so, and again with the next request, which could overtake that.
-func (t *Txn) Undo(try int) {
-	t.undoes = try
-	t.Undoer(try)()
 }
 
 // End gives up all that the transaction has in the queue. It does not wait.

@@ -6,7 +6,6 @@ import (
 
 	"github.com/jackc/pgx/v5/pgconn"
 
-	"cleave/internal/hot/queue"
 	"cleave/internal/hot/shape"
 )
 
@@ -34,22 +33,6 @@ func (m *member) delay() { m.fate = max(m.fate, delayed) }
 func (m *member) refuse(why string) {
 	if m.fate != refused {
 		m.fate, m.refusal = refused, why
-	}
-}
-
-// spareDependents leaves out those who must follow a member that is left out.
-func (r *run) spareDependents() {
-	var leaving []queue.ID
-	for _, m := range r.members {
-		if m.fate != pending {
-			leaving = append(leaving, m.Txn)
-		}
-	}
-	dependents := r.batch.Dependents(leaving)
-	for _, m := range r.members {
-		if slices.Contains(dependents, m.Txn) {
-			m.spare()
-		}
 	}
 }
 

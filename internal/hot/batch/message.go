@@ -25,7 +25,6 @@ type Request struct {
 	Claiming  bool         // of End: it keeps its claims until another
 	Locked    *Locked      // in place of a request
 	Drew      *Drew        // likewise
-	Undoes    int          // the number of a try: by itself, or ahead of a request
 	Notes     []Note       // that it has found under its locks
 	Traces    []Traced     // likewise
 	Stays     []queue.Stay // of End
@@ -157,7 +156,6 @@ type Reply struct {
 	Versions []uint32
 	Lockers  []uint32
 	Awaited  []string
-	Loans    []queue.Loan
 	Quiet    bool
 	Ahead    int
 	Batons   []int64

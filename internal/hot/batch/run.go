@@ -19,7 +19,6 @@ import (
 
 	"cleave/internal/base/crashpoint"
 	"cleave/internal/commit/xact"
-	"cleave/internal/hot/licence"
 	"cleave/internal/hot/queue"
 	"cleave/internal/hot/shape"
 	"cleave/internal/pg/sqlstate"
@@ -66,7 +65,6 @@ type run struct {
 	awaitTurn   func() error
 	ended       chan struct{} // closed once it can lock no more rows
 	turn        queue.Turn
-	licence     *grant          // that its turn requires
 	known       map[Noted]int64 // the notes that the queue had heeded when it began
 	guestsAhead []leaver        // when it got its turn
 	parted      bool            // a stride has failed
@@ -192,9 +190,6 @@ func (r *run) attempt() error {
 	}); err != nil {
 		return err
 	}
-	if err := r.revokeOthers(licence.Witness(r.Stores)); err != nil {
-		return err
-	}
 	var barriers []func(context.Context) error
 	for _, sh := range r.shares { // its writes must not show ahead of a transaction that they follow
 		if state := sh.at.Last().State; slices.ContainsFunc(sh.wrote, func(table string) bool { return xact.Ordered(state, table) }) {
@@ -225,7 +220,6 @@ func (r *run) attempt() error {
 
 // leaveOut drops the members whose fate is settled, and says whether any remain.
 func (r *run) leaveOut() bool {
-	r.spareDependents()
 	r.members = slices.DeleteFunc(slices.Clone(r.members), func(m *member) bool { return m.fate != pending })
 	for _, sh := range r.shares {
 		sh.planFolds()
@@ -433,7 +427,6 @@ func (r *run) decide(id xact.ID, place *place) error {
 	}
 	ids = append(ids, id) // in the order in which their participants are to show
 	r.decider.updateRows()
-	r.requireLicence()
 	results, err := r.decider.send(wire.Query{SQL: "SET LOCAL lock_timeout = 2000"}, r.Committer.Decide(ids...), wire.Query{SQL: "COMMIT"}) // it may wait for a cut
 	if err = xact.CheckCommit(results, 2, err); err == nil {
 		crashpoint.Hit("hot/decided")
@@ -460,8 +453,6 @@ func (r *run) report(err error) {
 	r.reported = true
 	if r.outcome.Decided = err == nil || sqlstate.Of(err) == sqlstate.OutcomeUnknown; !r.outcome.Decided {
 		r.diagnose(err)
-	} else if err != nil {
-		r.loseLicence()
 	}
 	for _, m := range r.all {
 		switch o := &r.outcome; m.fate {
@@ -470,9 +461,7 @@ func (r *run) report(err error) {
 		case delayed:
 			o.Delayed = append(o.Delayed, m.Txn)
 		case refused:
-			if o.Refused = append(o.Refused, m.Txn); m.refusal == turnedOutOtherwise {
-				o.Belied = append(o.Belied, m.Txn)
-			}
+			o.Refused = append(o.Refused, m.Txn)
 		case pending:
 		}
 	}

@@ -22,7 +22,6 @@ import (
 	"cleave/internal/commit/barrier"
 	"cleave/internal/commit/xact"
 	"cleave/internal/cross/foreignkey"
-	"cleave/internal/hot/licence"
 	"cleave/internal/hot/queue"
 	"cleave/internal/hot/shape"
 	"cleave/internal/pg/auth"
@@ -53,7 +52,6 @@ type Cluster struct {
 	Picture   func() Picture
 	Committer *xact.Committer
 	Barrier   *barrier.Barrier
-	Licences  *licence.Waiter
 	Pools     *pool.Pools // that lend to nobody else
 	Token     func() string
 	// KeepCeilings says whether it could make what a run of a store's server has drawn up to these survive a failover.
@@ -79,9 +77,6 @@ type Service struct {
 	specs   *lru.Cache[Ref, *shape.Spec]
 	origins *lru.Cache[Ref, *origin]
 	events  chan func(now time.Time)
-
-	ownLicences sync.Map // its keys are their names
-	lending
 
 	queue    *queue.Queue
 	calls    map[queue.ID]*call
@@ -120,9 +115,6 @@ type call struct {
 
 	apart       bool // its steps share no stride
 	lookedAhead bool
-	wanted      bool // a borrower has waited for its rows
-	coveredBy   *grant
-	queuedSince time.Time // of a borrower's tables
 }
 
 // NewService returns a Service that works until the stores are closed.
@@ -144,17 +136,14 @@ func NewService(c Cluster) *Service {
 		}
 		return o == c.origin || !c.acts() && !slices.ContainsFunc(c.rights, func(r right) bool { return !o.rights[r] })
 	}
-	s.queue.TableOf, s.queue.Licensed = shape.TableOfRow, s.licensed
-	s.licences, s.lanes = map[licence.Name]*grant{}, map[string]*demand{}
+	s.queue.TableOf = shape.TableOfRow
 	go s.loop()
 	return s
 }
 
 // Serve takes the routers' requests.
 func (s *Service) Serve(server *rpc.Server) {
-	s.post(func(time.Time) { s.serves = true })
 	server.Handle(method, s.handle)
-	server.Handle(licence.Method, s.awaitShown)
 	server.Handle(recallMethod, s.recalls.handle)
 	server.Handle(expectMethod, s.expect)
 }
@@ -197,24 +186,12 @@ func (s *Service) handle(ctx context.Context, request []byte) ([]byte, error) {
 	case c.Drew != nil:
 		s.post(func(time.Time) { s.queue.Drawn(c.Txn, c.Drew.Turn, c.Drew.Last) })
 		return nil, nil
-	case c.Undoes != 0 && c.Want == 0:
-		s.post(func(time.Time) { s.queue.Undo(c.Txn, c.Undoes) })
-		return nil, nil
 	case c.Locked != nil:
 		s.post(func(now time.Time) { s.takeReport(now, c) })
 	case !s.resolve(c):
 		return encode(&Reply{Unknown: true}), nil
 	default:
-		if c.Borrows {
-			_ = s.revokeOthers(licence.Witness(s.Stores)) // its batch does so too
-		}
 		s.awaitWatches(c)
-		if c.Borrows {
-			var all bool
-			if c.queuedSince, all = s.queuedSince(c); !all {
-				return encode(&Reply{Queue: s.name, Verdict: queue.Denied}), nil
-			}
-		}
 		s.post(func(now time.Time) { s.ask(now, c) })
 	}
 	select {
@@ -332,7 +309,6 @@ func (s *Service) ask(now time.Time, c *call) {
 		t.Trace.Outsiders ^= s.watchOf(shape.TableOfRow(t.Row)).mask()
 		s.queue.Traced(now, t.Row, t.Trace)
 	}
-	s.queue.Undo(c.Txn, c.Undoes)
 	s.queue.Ask(now, c.Txn, c.Request.Request)
 }
 
@@ -365,10 +341,7 @@ func (s *Service) perform(action queue.Action) {
 	case queue.Answer:
 		c := s.calls[a.ID]
 		delete(s.calls, a.ID)
-		for i := range a.Loans {
-			a.Loans[i].Idle = min(a.Loans[i].Idle, time.Since(c.queuedSince))
-		}
-		c.reply.Loans, c.reply.Batons, c.reply.Lockers, c.reply.Awaited = a.Loans, a.Batons, a.Lockers, a.Awaited
+		c.reply.Batons, c.reply.Lockers, c.reply.Awaited = a.Batons, a.Lockers, a.Awaited
 		if c.reply.Serial = s.ranks + int64(a.Place); c.Want == queue.Draw && a.Verdict == queue.Granted {
 			s.afterDraws(c.Sequences, c.done)
 			return
@@ -404,14 +377,9 @@ func (s *Service) perform(action queue.Action) {
 		s.forgetDeparted(s.Picture())
 	case queue.Turn:
 		if r := s.runs[a.Batch]; r != nil { // it may have failed since the turn was given
-			if a.Licensed {
-				r.licence = s.lanes[s.calls[a.Leader].Lane].grant
-			}
 			r.guestsAhead = slices.Collect(maps.Values(s.leavers))
 			r.turns <- a
 		}
-	case queue.Repaid:
-		s.endWaits(a.Number)
 	}
 }
 

@@ -44,7 +44,6 @@ type watch struct {
 	set       coverage
 	began     time.Time     // the last attempt to set it
 	setting   chan struct{} // closed at that attempt's end; nil from then on
-	since     time.Time     // it has been set without a break
 	lax       bool
 	spell     int64 // differs after it has been lax
 }
@@ -94,24 +93,10 @@ func (s *Service) awaitWatches(c *call) {
 		}
 	}
 	for _, spec := range c.specs {
-		if spec.Update != nil && (feeds != nil || c.Borrows) {
+		if spec.Update != nil && feeds != nil {
 			s.watchOf(spec.Name()).await(feeds)
 		}
 	}
-}
-
-// queuedSince returns since when all routers' lockers of a request's tables have asked the queue. It is false if they may not do so now.
-func (s *Service) queuedSince(c *call) (since time.Time, all bool) {
-	all = true
-	for _, spec := range c.specs {
-		w := s.watchOf(spec.Name())
-		w.mu.Lock()
-		if all = all && time.Since(w.set.at) < watchLife; w.since.After(since) {
-			since = w.since
-		}
-		w.mu.Unlock()
-	}
-	return since, all
 }
 
 // await returns once the watch covers the feeds, or is lax.
@@ -161,9 +146,6 @@ func (w *watch) attempt(relations, fresh []string, next coverage) {
 		slog.Debug("cannot watch a hot table", "store", w.store, "table", w.table, "error", err)
 		w.slacken()
 	} else {
-		if time.Since(w.set.at) > watchLife {
-			w.since = time.Now()
-		}
 		// Whoever was let in meanwhile has wanted no more than this covers, and has had the mark.
 		w.set, w.lax = next, w.lax && (len(w.wanted) > next.relations || time.Since(next.at) > watchLife)
 	}

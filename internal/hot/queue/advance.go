@@ -14,9 +14,7 @@ type pass struct {
 	readyAhead  bool // and holders are to let it go first
 	drawAhead   bool // a member will draw its ids once the row's tickets are in, so no further ones are issued
 	batch       *Batch
-	borrowers   int  // that wait for it as their first row
-	expected    bool // by the next borrower of a busier row
-	skipped     int  // of the tickets, so many at the front have no ids that are waited for
+	skipped     int // of the tickets, so many at the front have no ids that are waited for
 }
 
 // advance is one walk along the line.
@@ -30,7 +28,6 @@ type advance struct {
 	hurried  bool   // one of those is for a request that is not Patient
 	more     uint64 // the stamp of the earliest ticket that may yet name further rows
 	waiting  bool
-	nextUp   []*txn // the borrowers that have a first row or are next for it, and have named Likely ones
 
 	unbatched int    // members
 	followers []*txn // those of them that could have their rows, and have found no place in a batch
@@ -61,7 +58,6 @@ func (q *Queue) Advance(now time.Time) (actions []Action, waiting bool) {
 	a.admitFollowers()
 	a.unpark()
 	a.startBatches()
-	a.endWaits()
 	if a.scouts != nil {
 		traces := make([]Trace, len(a.scouts))
 		for i, name := range a.scouts {
@@ -78,11 +74,7 @@ func (q *Queue) Advance(now time.Time) (actions []Action, waiting bool) {
 
 // survey comes before the walk.
 func (a *advance) survey() {
-	defer a.expectBorrowers()
 	for _, t := range a.line {
-		if t.Borrows {
-			a.noteBorrower(t)
-		}
 		if k := t.ticket; k != nil && k.more && k.first != 0 && k.holds() && t.Want != Commit && a.awaitsMore(t) && (a.more == 0 || k.first < a.more) {
 			a.more = k.first
 		}
@@ -110,12 +102,8 @@ func (a *advance) serve(t *txn) {
 	if k := t.ticket; k != nil && t.Want == Commit && k.isInterleaved() { // before it can spoil a batch
 		k.passed = true
 	}
-	if k := t.ticket; k != nil && t.Want != Free && t.Want != Claim && t.Want != Settle && !k.holds() || t.lost && t.Want == Commit {
+	if k := t.ticket; k != nil && t.Want != Free && t.Want != Claim && !k.holds() {
 		a.answer(t, Passed)
-		return
-	}
-	if t.Try != 0 {
-		a.try(t)
 		return
 	}
 	switch t.Want {
@@ -131,8 +119,6 @@ func (a *advance) serve(t *txn) {
 		a.awaitFree(t)
 	case Ticket:
 		a.issue(t)
-	case Settle:
-		a.awaitAhead(t)
 	case Draw:
 		a.letDraw(t)
 	case Commit:

@@ -24,7 +24,6 @@ type Batch struct {
 	Seize   string
 
 	members []*txn
-	after   map[ID][]ID // by member: the last ahead of it in each of its rows' chains, and those that it trails
 	rows    []*row
 	lane    *lane
 	stamp   uint64
@@ -45,8 +44,7 @@ type Start struct{ *Batch }
 // Turn answers Ready.
 type Turn struct {
 	*Batch
-	Go       bool // if not, the batch must fail
-	Licensed bool // it must not commit without its lane's licence
+	Go bool // if not, the batch must fail
 	// Versions has those rows that no foreigner may have changed. A change of any other is only to be reported.
 	Versions map[string]uint32
 	Traces   map[string]Trace // that the batch's own must follow, in those rows
@@ -61,7 +59,6 @@ type Outcome struct {
 	Doubt    bool              // those are unknown
 	Held     []string          // rows that others had locked
 	Refused  []ID              // members that are done all the same
-	Belied   []ID              // those of them that have found a row otherwise than they were told
 	Delayed  []ID              // members that met some other lock
 	Spared   []ID              // members that it has left out, for no fault of theirs
 	Locked   bool              // it met a lock on a table
@@ -111,19 +108,17 @@ func (a *advance) admit(t *txn) {
 		a.answer(t, Impatient)
 		return
 	}
-	if a.now.Before(t.resume) || t.handed == nil && !a.allClear(t) || t.handed != nil && !a.chainsClear(t) {
+	if a.now.Before(t.resume) || !a.allClear(t) {
 		return
 	}
-	if b := a.batchFor(t); b != nil && t.mayJoin(b) && !a.trailsOutside(t, b) && !t.followsFiring(t.rows) && (t.handed != nil || !a.followsTicket(t)) {
+	if b := a.batchFor(t); b != nil && !t.followsFiring(t.rows) && !a.followsTicket(t) {
 		a.join(t, b)
 		return
 	}
 	for _, r := range t.rows {
 		r.drawAhead = r.drawAhead || t.IDs
 	}
-	if t.handed == nil {
-		a.followers = append(a.followers, t)
-	}
+	a.followers = append(a.followers, t)
 }
 
 func (a *advance) join(t *txn, b *Batch) {
@@ -133,10 +128,7 @@ func (a *advance) join(t *txn, b *Batch) {
 		if r.isIdle() && a.now.Sub(r.seen) > freshFor { // its table may even have been in another store
 			r.unwatched = a.now
 		}
-		if t.handed == nil {
-			r.served.members++
-			r.blind++
-		}
+		r.served.members++
 		if r.batch == nil {
 			r.batch, b.rows = b, append(b.rows, r)
 		}
@@ -159,7 +151,7 @@ func (a *advance) admitFollowers() {
 }
 
 func (a *advance) isBlocked(t *txn) bool {
-	return t.delays > 0 || slices.ContainsFunc(t.rows, func(r *row) bool { return r.state == foreign || t.handed == nil && r.heldByOthers(t) })
+	return t.delays > 0 || slices.ContainsFunc(t.rows, func(r *row) bool { return r.state == foreign || r.heldByOthers(t) })
 }
 
 // batchFor returns the batch that a member can join now, or nil.
@@ -206,7 +198,6 @@ func (a *advance) startBatches() {
 		for _, t := range b.members {
 			b.Members = append(b.Members, t.id)
 		}
-		a.noteChains(b)
 		for _, r := range b.rows {
 			r.batches, r.batch = append(r.batches, b), nil
 		}
@@ -239,9 +230,6 @@ func (q *Queue) offerTurn(now time.Time, b *Batch) {
 	if !b.ready || slices.ContainsFunc(b.rows, func(r *row) bool { return r.batches[0] != b }) || q.park(now, b) {
 		return
 	}
-	if q.awaitsShown(b) {
-		return
-	}
 	b.ready = false
 	turn := Turn{Batch: b, Go: (b.Careful || !b.stale) && !slices.ContainsFunc(b.rows, (*row).hasGuest) && !slices.ContainsFunc(b.members, func(t *txn) bool { return !q.inOrder(t, now) })}
 	for i := 0; turn.Go && i < len(b.members); i++ {
@@ -249,7 +237,6 @@ func (q *Queue) offerTurn(now time.Time, b *Batch) {
 	}
 	if turn.Go {
 		b.lane.reckon(now)
-		turn.Licensed = q.needsLicence(b)
 		b.turned, turn.Versions, turn.Traces = now, map[string]uint32{}, map[string]Trace{}
 		for _, r := range b.rows {
 			turn.Traces[r.name] = r.trace
@@ -274,7 +261,6 @@ func (q *Queue) Done(now time.Time, b *Batch, o Outcome) {
 		b.lane.pace, b.lane.slow = smooth(b.lane.pace, now.Sub(b.turned)), now.Sub(b.turned) > slowStep
 	}
 	for _, t := range b.members {
-		q.settleLoans(now, t, &o)
 		if k := t.ticket; k != nil && !o.commits(t) {
 			k.turned, k.passed = false, k.passed || o.Decided
 			b.lane.draining = b.lane.draining || !o.Decided

@@ -18,7 +18,6 @@ type client struct {
 	falters           bool
 	ticketed          bool
 	covered           []string
-	likely            []string
 	drew              bool
 	turns             int
 	inHand            [sequences][]int
@@ -27,7 +26,6 @@ type client struct {
 	claims            []string
 	version           uint32
 	found             []uint32
-	follows           []sight // that came before its commit
 
 	asked, granted time.Time // of a holder, by the queue's clock
 }
@@ -113,17 +111,7 @@ var kinds = map[string]func(*client) bool{
 		return c.update() && c.ask(Request{Want: Hold, Rows: c.rows, Sole: true}, nil).verdict == Granted &&
 			c.pause(c.sim.hop()) && (c.chance(50) && c.hide() || c.show(0, false)) && c.commit()
 	},
-	"borrower": func(c *client) bool {
-		return c.borrowSome() && (!c.granted.IsZero() && c.work() || c.hide() && c.commit())
-	},
-	"teller": func(c *client) bool { // a borrower that is shown ids
-		return c.borrowSome() && (!c.granted.IsZero() && c.work() || c.show(0, false) && c.show(1, false) && c.commit())
-	},
-	"peeker":  func(c *client) bool { return c.borrowSome() && c.lockLoans() && c.work() },
-	"quitter": func(c *client) bool { return c.borrowSome() && c.quit() },
-	"watcher": (*client).watch,
-	"revoker": (*client).revoke,
-	"guest":   func(c *client) bool { return c.updateSome() && c.visit() && c.finish() },
+	"guest": func(c *client) bool { return c.updateSome() && c.visit() && c.finish() },
 	"fickle": func(c *client) bool { // a guest that draws after all
 		return c.update() && c.visit() && c.ask(Request{Want: Hold, Rows: c.rows, Guest: true, Sequences: []string{"0", "1"}}, nil).verdict == Granted && c.work()
 	},
@@ -326,11 +314,11 @@ func (c *client) commit() bool {
 	if c.chance(c.sim.otherLane) {
 		lane = "b"
 	}
-	r := Request{Want: Commit, Rows: c.rows, IDs: hidden != nil, Sequences: hidden, Lane: lane, Ticketed: c.ticketed, Values: c.valuesLeft()}
+	r := Request{Want: Commit, Rows: c.rows, IDs: hidden != nil, Sequences: hidden, Lane: lane, Ticketed: c.ticketed}
 	if r.IDs = r.IDs || c.firesAhead != nil && !c.drew; c.sim.planted != "the queue hears of no trigger" {
 		r.Fires, r.FiresAhead = c.fires, c.firesAhead
 	}
-	if c.follows = c.sim.sights; c.writes {
+	if c.writes {
 		r.Does = []string{"table"}
 	}
 	if c.read != nil && c.sim.planted != "a reader shares a writer's batch" {

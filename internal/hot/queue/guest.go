@@ -125,7 +125,7 @@ func (a *advance) host(t *txn) bool {
 		if slices.Contains(t.held, r) {
 			continue
 		}
-		if r.holderAhead != nil && r.holderAhead.Kind != t.Kind || len(r.chain) > 0 || r.isCareful() || r.state == foreign ||
+		if r.holderAhead != nil && r.holderAhead.Kind != t.Kind || r.isCareful() || r.state == foreign ||
 			slices.ContainsFunc(r.tickets, func(other *txn) bool { return other.ticket.counts && a.inForce(other) }) {
 			return false
 		}

@@ -14,9 +14,6 @@ func (a *advance) hold(t *txn) {
 		ready = a.mayHold(t, r) && ready
 	}
 	switch {
-	case t.Borrows && a.refusesLoan(t):
-		t.near = true // it keeps its place
-		a.answer(t, Denied)
 	case ready:
 		a.grant(t)
 	case a.isSurplus(t):
@@ -52,7 +49,7 @@ func (a *advance) approach(t *txn) {
 func (a *advance) promote() {
 	var front, back []*txn
 	for _, t := range a.line {
-		if (t.Want == Commit || t.Want == Ticket) && t.batch == nil && t.handed == nil && a.now.Sub(t.since) > dueAfter &&
+		if (t.Want == Commit || t.Want == Ticket) && t.batch == nil && a.now.Sub(t.since) > dueAfter &&
 			slices.ContainsFunc(t.rows, func(r *row) bool { return r.vacated == a.passes }) {
 			front = append(front, t)
 		} else {
@@ -81,8 +78,7 @@ func (a *advance) stalled(t *txn) bool {
 }
 
 func (a *advance) wouldPass(t *txn, r *row) bool {
-	return !slices.Contains(t.held, r) && slices.ContainsFunc(r.ahead(t), a.wouldBePassed) ||
-		len(r.chain) > 0 && a.now.Sub(t.since) < loanPatience+a.tempo.patience(a.now)
+	return !slices.Contains(t.held, r) && slices.ContainsFunc(r.ahead(t), a.wouldBePassed)
 }
 
 func (a *advance) isKeptOut(t *txn) bool {
@@ -92,12 +88,7 @@ func (a *advance) isKeptOut(t *txn) bool {
 }
 
 func (a *advance) mayHold(t *txn, r *row) bool {
-	switch {
-	case t.Borrows:
-		return a.mayBorrow(t, r)
-	case len(r.chain) > 0:
-		return false
-	case slices.Contains(t.held, r):
+	if slices.Contains(t.held, r) {
 		return true
 	}
 	k := t.ticket
@@ -127,7 +118,7 @@ func (r *row) takesFurther(t *txn) bool {
 	return t.Further && !t.Sole && t.ticket == nil && !slices.ContainsFunc(r.holders, func(other *txn) bool { return other.sole || other.shown && !r.occupied || other.ticket != nil })
 }
 
-// grant gives a holder its rows. Only a Last one, one that Falters, or a borrower leaves the later tickets their chance.
+// grant gives a holder its rows. Only a Last one, or one that Falters, leaves the later tickets their chance.
 func (a *advance) grant(t *txn) {
 	t.sole = t.Sole && (t.sole || t.held == nil)
 	t.shown = t.shown || t.sole
@@ -137,9 +128,6 @@ func (a *advance) grant(t *txn) {
 		a.answer(t, Passed)
 		return
 	}
-	if t.borrows = t.Borrows; t.borrows {
-		answer.Loans = a.lend(t)
-	}
 	if t.held == nil {
 		t.heldSince = a.now
 		a.grants++
@@ -147,9 +135,6 @@ func (a *advance) grant(t *txn) {
 	had := len(t.held)
 	for i, name := range t.Rows {
 		r := a.rows[name]
-		if !t.borrows {
-			r.legacy = legacy{}
-		}
 		if t.ticket != nil {
 			answer.Versions = append(answer.Versions, r.version)
 		}
@@ -167,7 +152,7 @@ func (a *advance) grant(t *txn) {
 			t.held, r.holders, r.seen = append(t.held, r), append(r.holders, t), a.now
 			r.served.holders++
 		}
-		if !t.Last && !t.Falters && !t.borrows && !slices.Contains(t.visits, r) {
+		if !t.Last && !t.Falters && !slices.Contains(t.visits, r) {
 			r.overtake(t)
 		}
 	}

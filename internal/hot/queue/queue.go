@@ -5,8 +5,6 @@
 // others. A holder needs the row's true value, and locks it in the store once the queue has granted it the row. So
 // nobody waits for a hot row inside PostgreSQL, which serves a crowd slowly and not in order, and the two take turns.
 //
-// A borrower is first the one and then the other: see loan.go.
-//
 // A row serves a hundred times as many members as holders. So members pass a backlog of holders, and in a sale the
 // holders that the row cannot serve are refused. So are those of a crowd that is too large for its rows.
 //
@@ -82,8 +80,7 @@ const (
 	Claim         // values of unique keys, until End
 	Commit        // a place in a batch
 	Approach      // an answer once few holders are ahead of it. It keeps its place for a Hold.
-	Roam          // that some tables have no tickets and no loans, until End
-	Settle        // an answer once those whose values it was lent are committed
+	Roam          // that some tables have no tickets, until End
 	Draw          // a ticket's turn at some sequences, until Drawn
 )
 
@@ -97,8 +94,7 @@ type Request struct {
 	// Patient, of Ticket and Commit, says that it is in a crowd, and may wait a little for company.
 	Patient bool
 
-	Taken bool // of Free and of a borrower's Hold: it has just seen one of the rows locked
-	Try   int  // of Claim and of a borrower's Hold: if it is not 0, it does not wait, and Undo takes this number
+	Taken bool // of Free: it has just seen one of the rows locked
 	Drops bool // of Claim: it gives the values up
 
 	Limit time.Duration // of Roam: after this long it is told the rows that it waits for, unless that is 0
@@ -106,20 +102,14 @@ type Request struct {
 	Kind  uint32        // of Hold and Approach: the same for all who run the same statement
 	Spent time.Duration // of those too: how long its client has waited for answers so far
 
-	Last bool // of Hold: it is about to commit, and has all its ids; of Settle: it gives its rows back
+	Last bool // of Hold: it is about to commit, and has all its ids
 	Sole bool // of Hold: it takes no lock in the store, so nobody else may be granted the row
 	// Falters, of Hold, says that it expects to fail. It would give each row a version otherwise, and that passes the other tickets soon enough.
 	Falters bool
 	// Guest, of Hold, says that it expects to draw only from its Sequences, and to be done soon. Before any other draw it asks again.
 	Guest      bool
 	Unreported bool // of a guest's: it takes these further rows as any holder does
-	// Borrows, of a Sole one, says that it wants the rows on loan. Its Commit then has the Values that it leaves, by row.
-	Borrows bool
-	Values  []Value
-	Likely  []string // of its first Hold: the rows that it may want next
-	Heir    bool     // of its Commit: it has been lent a value that was undecided
-	Belied  bool     // of a borrower's Settle: it has found a row otherwise than it was lent
-	// Further, of Hold, says that it has locked or borrowed a hot row already. Another holder may be waiting for that in the store.
+	// Further, of Hold, says that it has locked a hot row already. Another holder may be waiting for that in the store.
 	Further bool
 
 	IDs    bool // of Ticket and Commit: it draws ids now
@@ -159,7 +149,7 @@ const (
 	Withdrawn         // by End
 )
 
-// Action is something for the queue's owner to do. It is one of Answer, Scout, Start, Turn and Repaid.
+// Action is something for the queue's owner to do. It is one of Answer, Scout, Start and Turn.
 type Action any
 
 // Answer ends a request. A Commit that gets into a batch has its answer from there.
@@ -170,7 +160,6 @@ type Answer struct {
 	Place    uint64   // of a Ticket that has ids: it rises in their order
 	Ahead    int      // of a Ticket that Counts: the most others at one of its rows that have a ticket or are to commit
 	Versions []uint32 // of Hold with a ticket: by row, the version that the store must still show
-	Loans    []Loan   // of a borrower's Hold, by row
 	Lockers  []uint32 // of a Hold that is served as a guest's: by row, the last whose lock was no stranger's
 	Awaited  []string // of a Roam that is Impatient
 	// Quiet, of Hold, says that no member has come lately. The holder may then lock further rows while it asks for them.
@@ -208,9 +197,6 @@ type txn struct {
 	crowded   bool          // a crowd of its kind has been waiting since
 	keptOut   time.Time     // when one client was last found to keep a row of its for long
 
-	loan
-	showing
-	trial
 	guest
 	ticket   *ticket
 	batch    *Batch
@@ -227,25 +213,17 @@ type Queue struct {
 	Fits func(leader, other ID) bool
 	// TableOf names a row's table, as Roam does.
 	TableOf func(row string) string
-	// Licensed says whether a member may be shown. Wanted says that a borrower waits for that.
-	Licensed func(member ID, wanted bool) bool
-
-	shown      []*txn // in that order
-	shownCount uint64
-	waits      []wait
 
 	txns     map[ID]*txn
 	line     []*txn // those that want or have anything, in order of arrival
 	rows     map[string]*row
 	lanes    map[string]*lane
-	halts    map[string]halt      // by table
 	tardy    map[uint32]tardiness // by Kind
 	series   []string             // all the sequences that members have drawn from
 	parked   []*Batch             // whose turns wait for guests
 	claims   map[string]ID
 	released [2]map[string]bool // claims that have lately ended: the newer and the older
 	counted  time.Time          // the crowds
-	roamed   time.Time          // when the last roamer had its locks
 	swept    time.Time
 	reported time.Time // when Overtaken was last called
 	stamp    uint64    // orders tickets and draws
@@ -262,9 +240,8 @@ type Queue struct {
 func New() *Queue {
 	return &Queue{
 		Fits: func(ID, ID) bool { return true }, TableOf: func(string) string { return "" },
-		Licensed: func(ID, bool) bool { return true },
-		txns:     map[ID]*txn{}, rows: map[string]*row{}, lanes: map[string]*lane{},
-		halts: map[string]halt{}, tardy: map[uint32]tardiness{}, claims: map[string]ID{}, released: [2]map[string]bool{{}, {}},
+		txns: map[ID]*txn{}, rows: map[string]*row{}, lanes: map[string]*lane{},
+		tardy: map[uint32]tardiness{}, claims: map[string]ID{}, released: [2]map[string]bool{{}, {}},
 	}
 }
 
@@ -274,7 +251,7 @@ func (q *Queue) Ask(now time.Time, id ID, r Request) {
 	if r.Want != Hold || !t.near || t.held != nil {
 		t.began, t.spent, t.grants, t.crowded = now, min(r.Spent, mostSpent), q.grants, false
 	}
-	t.Request, t.since, t.rows, t.waited, t.trial = r, now, nil, false, trial{}
+	t.Request, t.since, t.rows, t.waited = r, now, nil, false
 	if t.ticket != nil {
 		q.noteRequest(t.ticket, &r)
 	}
@@ -286,10 +263,6 @@ func (q *Queue) Ask(now time.Time, id ID, r Request) {
 			t.rows = append(t.rows, at)
 		}
 	}
-	if r.Want == Commit && t.handed == nil {
-		t.trails = q.shownCount
-	}
-	q.askAsBorrower(now, t)
 	q.askAsGuest(now, t)
 	if r.Want == Commit || r.Want == Ticket {
 		q.joined = now
@@ -300,11 +273,9 @@ func (q *Queue) Ask(now time.Time, id ID, r Request) {
 		t.cell = troubled
 	}
 	switch k := t.ticket; {
-	case r.Heir && t.handed == nil: // by another queue, which alone could say whether anyone has missed that value since
-		q.answer(t, Passed)
 	case r.Ticketed && (k == nil || r.Want == Commit && r.IDs && k.first != 0): // hidden ids would have no place in its order
 		q.answer(t, Passed)
-	case !r.Ticketed && !r.Sole && r.Want != Free && r.Want != Settle: // it has locked the ticket's rows, or never heard of it
+	case !r.Ticketed && !r.Sole && r.Want != Free: // it has locked the ticket's rows, or never heard of it
 		q.dropTicket(t)
 	}
 }
@@ -312,7 +283,7 @@ func (q *Queue) Ask(now time.Time, id ID, r Request) {
 // enter puts a transaction at the end of the line, unless a ticket, a row or an Approach keeps its place.
 func (q *Queue) enter(id ID) *txn {
 	old := q.txns[id]
-	if old != nil && (old.ticket != nil || old.held != nil || old.near || old.borrows) {
+	if old != nil && (old.ticket != nil || old.held != nil || old.near) {
 		return old
 	}
 	t := &txn{id: id}
@@ -339,14 +310,12 @@ func (q *Queue) End(now time.Time, id ID) {
 	delete(q.txns, id)
 	q.dropTicket(t)
 	q.endRoaming(now, t)
-	t.leaveChains(false)
 	q.seeOff(now, t)
 	q.release(now, t)
 	for _, name := range t.claims {
 		delete(q.claims, name)
 		q.released[0][name] = true
 	}
-	t.ahead = nil
 }
 
 // EndButForClaims leaves those to a later End.

@@ -58,14 +58,10 @@ func (a *advance) roam(t *txn) {
 // hadSince returns the rows that other clients have believed to have locked ever since a request came.
 func (a *advance) hadSince(t *txn) (names []string) {
 	for _, other := range a.line {
-		var rows []*row
 		if a.wouldBePassed(other) && other.ticket.issued.Before(t.since) {
-			rows = other.ticket.rows
-		} else if other.borrows && other.heldSince.Before(t.since) {
-			rows = other.held
-		}
-		for _, r := range rows {
-			names = append(names, r.name)
+			for _, r := range other.ticket.rows {
+				names = append(names, r.name)
+			}
 		}
 	}
 	return names
@@ -75,7 +71,7 @@ func (a *advance) hasTickets(table string) bool {
 	has, known := a.ticketed[table]
 	if !known {
 		has = slices.ContainsFunc(a.line, func(t *txn) bool {
-			return a.hasLoanIn(t, table) || a.wouldBePassed(t) && slices.ContainsFunc(t.ticket.rows, func(r *row) bool { return r.table == table })
+			return a.wouldBePassed(t) && slices.ContainsFunc(t.ticket.rows, func(r *row) bool { return r.table == table })
 		})
 		if a.ticketed == nil {
 			a.ticketed = map[string]bool{}
@@ -94,7 +90,7 @@ func (a *advance) wouldBePassed(t *txn) bool {
 func (a *advance) followsRoamer(t *txn) bool {
 	return !t.Counts && slices.ContainsFunc(t.rows, func(r *row) bool {
 		at := a.roamingAt(r.table)
-		return at.running || at.roamerAhead && !t.borrows && !a.wouldBePassed(t) && t.since.After(r.unwatched)
+		return at.running || at.roamerAhead && !a.wouldBePassed(t) && t.since.After(r.unwatched)
 	})
 }
 
@@ -115,7 +111,6 @@ func (q *Queue) endRoaming(now time.Time, t *txn) {
 	if t.roams == nil {
 		return
 	}
-	q.roamed = now
 	for _, r := range q.rows {
 		if slices.Contains(t.roams, r.table) {
 			r.unwatched = now

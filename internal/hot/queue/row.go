@@ -49,10 +49,7 @@ type row struct {
 
 	pioneer     *txn // the last to have drawn here
 	holders     []*txn
-	lockedLater bool // its last holder was granted it along with another row, which it locks first
-	chain       []link
-	legacy      legacy
-	blind       int      // members of its batches that are not in the chain
+	lockedLater bool     // its last holder was granted it along with another row, which it locks first
 	tickets     []*txn   // by their places
 	batches     []*Batch // that have yet to release it, in order
 
@@ -197,7 +194,6 @@ func (r *row) overtake(but *txn) {
 // sweep forgets the rows that nobody wants, and the claims that ended long ago.
 func (q *Queue) sweep(now time.Time) {
 	q.swept, q.released = now, [2]map[string]bool{{}, q.released[0]}
-	maps.DeleteFunc(q.halts, func(_ string, h halt) bool { return now.Sub(h.until) > longestHalt })
 	maps.DeleteFunc(q.tardy, func(_ uint32, run tardiness) bool { return now.Sub(run.last) > 10*tardyFor })
 	q.forget(func(r *row) bool { return now.Sub(r.seen) > keptFor })
 	for _, r := range q.rows {

@@ -20,11 +20,7 @@ type sim struct {
 	results    []result
 	careful    int
 	batons     []bool // whether each is held
-	belied     int    // borrowers that a batch has refused for a value
-	sights     []sight
-	repaid     uint64
 
-	licence, held int // that the store has, and that the queue believes in
 }
 
 type call struct {
@@ -33,7 +29,6 @@ type call struct {
 	verdict  Verdict
 	versions []uint32
 	batons   []int64
-	loans    []Loan
 	drawn    [sequences][]int
 	answered bool
 
@@ -70,10 +65,7 @@ func (s *sim) advance() {
 			s.spawn(func(scout *actor) { s.scout(scout, a.Rows) })
 		case Start:
 			s.start(a.Batch)
-		case Repaid:
-			s.repaid = a.Number
 		case Turn:
-			s.runs[a.Batch].licence = s.held
 			s.runs[a.Batch].turn = a
 			s.after(0, s.runs[a.Batch].resume)
 		}
@@ -91,7 +83,7 @@ func (s *sim) answer(a Answer) {
 	}
 	delete(s.calls, a.ID)
 	c.batons = a.Batons
-	c.verdict, c.versions, c.loans, c.answered, c.at = a.Verdict, a.Versions, a.Loans, true, s.now
+	c.verdict, c.versions, c.answered, c.at = a.Verdict, a.Versions, true, s.now
 	for sequence, n := range c.draws {
 		draw := func() {
 			for range n {
@@ -134,7 +126,6 @@ type run struct {
 	rows    []string
 	hidden  map[ID][]givenID
 	turn    Turn
-	licence int
 	outcome Outcome
 	ahead   []*run
 	fired   bool
@@ -230,7 +221,7 @@ func (r *run) attempt() {
 	}
 	r.fireAhead()
 	r.sleep(s.takes(3 * time.Millisecond))
-	if len(r.members) == 0 || s.chance(s.failures) && r.fail() || !r.batch.Careful && !r.awaitTurn() || !r.lockRows() || !r.checkValues() {
+	if len(r.members) == 0 || s.chance(s.failures) && r.fail() || !r.batch.Careful && !r.awaitTurn() || !r.lockRows() {
 		return
 	}
 	if s.planted != "a read is confirmed before the lock" && !r.confirmReads() {
@@ -245,10 +236,6 @@ func (r *run) attempt() {
 
 func (r *run) decide() {
 	s, o := r.sim, &r.outcome
-	if r.turn.Licensed && r.licence != s.licence && s.planted != "a batch checks no licence" {
-		s.post(s.noticeRevocation)
-		return
-	}
 	o.Decided, o.Doubt = true, s.chance(s.failures)
 	if o.Doubt && s.chance(50) {
 		return
@@ -265,9 +252,6 @@ func (r *run) decide() {
 				o.Left[name] = s.xids
 			}
 		}
-	}
-	for _, c := range r.members {
-		s.miss(c.follows)
 	}
 }
 
@@ -307,7 +291,6 @@ func (r *run) leaveOut(picked func(*client) bool) {
 			o.Spared = append(o.Spared, c.id)
 		}
 	}
-	o.Spared = append(o.Spared, r.batch.Dependents(o.Spared)...)
 	r.members = slices.DeleteFunc(r.members, func(c *client) bool { return slices.Contains(o.Spared, c.id) })
 }
 

@@ -39,7 +39,7 @@ func (s *sim) pick() string { return strconv.Itoa(s.rand.IntN(s.hotRows)) }
 func simulate(seed uint64, sc scenario) *sim {
 	start := time.Unix(1e9, 0)
 	s := &sim{
-		world: &world{rand: rand.New(rand.NewPCG(seed, 0)), now: start, rows: map[string]*storedRow{}, existed: map[int]bool{0: true}}, scenario: sc,
+		world: &world{rand: rand.New(rand.NewPCG(seed, 0)), now: start, rows: map[string]*storedRow{}}, scenario: sc,
 		queue: New(), calls: map[ID]*call{}, runs: map[*Batch]*run{}, owners: map[string]ID{},
 	}
 	for _, kind := range slices.Sorted(maps.Keys(sc.rates)) {
@@ -59,7 +59,6 @@ func simulate(seed uint64, sc scenario) *sim {
 		s.require(len(actions) == 0 && !waiting, "it goes on with %v", actions)
 	}
 	left := []int{len(q.txns), len(q.line), len(q.rows), len(q.claims), len(q.released[0]), len(q.released[1])}
-	s.require(s.belied == 0 || sc.rates["foreigner"] > 0 || s.once != "" || s.waitedLong(), "%d were lent a value that the queue then let another change", s.belied)
 	for _, l := range q.lanes {
 		left = append(left, l.undecided)
 	}
@@ -80,7 +79,7 @@ func randomScenario(seed uint64) scenario {
 		switch kind := names[r.IntN(len(names))]; kind {
 		case "sleeper", "squatter", "laggard":
 			sc.once = kind
-		case "foreigner", "locker", "revoker":
+		case "foreigner", "locker":
 			sc.rates[kind] = some(4, 10, 60)
 		default:
 			sc.rates[kind] = some(20, 60, 200)
@@ -123,12 +122,10 @@ func TestNarrowRaces(t *testing.T) {
 	for _, names := range []string{
 		"rival locker locker", "basket foreigner foreigner", "last rival foreigner", "turner holder", "greedy shown", "rival shown",
 		"hasty hidden", "hasty rival shown", "hasty last turner", "hasty sole holder",
-		"borrower hidden blind", "borrower quitter foreigner", "borrower peeker holder", "teller shown borrower", "borrower restock locker", "teller peeker turner",
-		"borrower borrower watcher blind", "borrower peeker quitter revoker watcher", "teller borrower shown revoker",
 		"branch shown hidden", "branches basket", "mixed branches", "stray branch shown", "branch holder last", "reader writer editor",
-		"falterer shown hidden", "falterer last basket", "falterer branch guest", "falterer teller",
-		"outbox outbox guest", "outbox ledger", "outbox hidden shown", "ledger hidden shown", "outbox ledger branch", "outbox last holder", "outbox locker foreigner", "outbox teller fickle",
-		"guest shown foreigner", "guest fickle basket hidden", "guest holder rival", "guest last borrower",
+		"falterer shown hidden", "falterer last basket", "falterer branch guest",
+		"outbox outbox guest", "outbox ledger", "outbox hidden shown", "ledger hidden shown", "outbox ledger branch", "outbox last holder", "outbox locker foreigner", "outbox shown fickle",
+		"guest shown foreigner", "guest fickle basket hidden", "guest holder rival", "guest last sole",
 		"basket hidden foreigner foreigner foreigner foreigner foreigner foreigner",
 	} {
 		t.Run(names, func(t *testing.T) {
@@ -140,22 +137,9 @@ func TestNarrowRaces(t *testing.T) {
 	}
 }
 
-// These seeds end a licence between a batch's turn and the Advance that hands that out.
-func TestTurnOutlivesItsLicence(t *testing.T) {
-	t.Parallel()
-	require.Empty(t, simulate(527, crowded("borrower peeker quitter revoker watcher")).faults)
-	require.Empty(t, simulate(1227, crowded("teller borrower shown revoker")).faults)
-}
-
 func TestPlantedFaultsAreFound(t *testing.T) {
 	t.Parallel()
 	for planted, c := range map[string]struct{ kinds, fault string }{
-		"a batch checks no value":                 {"borrower foreigner", "a false value"},
-		"a holder checks no value":                {"peeker foreigner", "a false value"},
-		"a borrower leaves at once":               {"borrower quitter", "a false value"},
-		"a statement waits for nothing":           {"borrower watcher", "a missed order"},
-		"a batch checks no licence":               {"borrower revoker", "a missed order"},
-		"a holder asks nothing of its lenders":    {"borrower peeker revoker", "a missed order"},
 		"a batch checks no version":               {"shown foreigner", "ids out of order"},
 		"a batch goes without its turn":           {"hidden shown", "ids out of order"},
 		"a sequence is drawn from out of turn":    {"shown shown shown", "ids out of order"},
@@ -197,9 +181,6 @@ func TestProgress(t *testing.T) {
 		longest time.Duration
 	}{
 		{"members of every ordinary kind", rates{"blind": 300, "hidden": 300, "shown": 300, "early": 300, "claimer": 100, "timid": 100}, 3, "", 0, 100 * ms},
-		{"borrowers of every kind", rates{"borrower": 500, "teller": 50, "quitter": 50, "peeker": 20, "watcher": 200}, 8, "", 0, 300 * ms},
-		{"borrowers among members and holders", rates{"borrower": 60, "blind": 300, "hidden": 300, "shown": 100, "holder": 20, "restock": 5}, 4, "", 0, 300 * ms},
-		{"more borrowers than holders could be", rates{"borrower": 450}, 1, "", 0, 300 * ms},
 		{"branches among members", rates{"branch": 300, "branches": 200, "shown": 200, "hidden": 200, "reader": 200}, 4, "", 0, 100 * ms},
 		{"triggers that draw", rates{"outbox": 1000, "blind": 200, "holder": 20}, 4, "", 0, 300 * ms},
 		{"baskets with branches", rates{"mixed": 600}, 8, "", 1, 100 * ms},

@@ -26,7 +26,7 @@ type overload struct {
 // isSurplus says whether a holder is in a backlog that there is no time to clear. Left to grow, that would take up
 // all of an application's connections.
 func (a *advance) isSurplus(t *txn) bool {
-	if t.held != nil || t.Further || t.Sole != t.Borrows || t.ticket != nil {
+	if t.held != nil || t.Further || t.Sole || t.ticket != nil {
 		return false
 	}
 	r, waited := t.rows[0], a.now.Sub(t.began)

@@ -141,9 +141,7 @@ func (a *advance) hasCalmed(r *row) bool {
 
 // drawsTooSoon says whether a ticket's first ids would be earlier than those of a member that is ahead of it in line.
 func (t *txn) drawsTooSoon() bool {
-	forming := func(r *row) bool {
-		return r.batch != nil || slices.ContainsFunc(r.chain, func(l link) bool { return l.IDs && l.batch == nil })
-	}
+	forming := func(r *row) bool { return r.batch != nil }
 	if k := t.ticket; k != nil { // a member that waits may be waiting for it
 		return k.first == 0 && (slices.ContainsFunc(t.rows, forming) || slices.ContainsFunc(k.rows, forming))
 	}
@@ -253,12 +251,9 @@ func (a *advance) followsTicket(t *txn) bool {
 	})
 }
 
-// inOrder is false if a member is to wait for a ticket or a chain after all, because that one's batch has failed.
+// inOrder is false if a member is to wait for a ticket after all, because that one's batch has failed.
 func (q *Queue) inOrder(t *txn, now time.Time) bool {
-	if t.lost || t.follows(func(l link) bool { return l.batch != t.batch }) || q.trails(t, func(other *txn) bool { return other.batch != t.batch }) {
-		return false
-	}
-	return t.handed != nil || !slices.ContainsFunc(t.rows, func(r *row) bool {
+	return !slices.ContainsFunc(t.rows, func(r *row) bool {
 		return slices.ContainsFunc(r.before(t.drawn()), func(other *txn) bool {
 			k := other.ticket
 			return other.batch != t.batch && other.Want == Commit && k.first != 0 && !k.turned && q.worthWaiting(other, now)

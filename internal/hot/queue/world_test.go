@@ -3,7 +3,6 @@ package queue
 import (
 	"container/heap"
 	"fmt"
-	"hash/crc32"
 	"iter"
 	"math/rand/v2"
 	"slices"
@@ -25,11 +24,10 @@ type world struct {
 	serial int
 	faults []string // broken promises
 
-	rows    map[string]*storedRow
-	existed map[int]bool // the values that have been committed
-	drawn   [sequences]int
-	xids    uint32
-	table   int // the version of one that is read after updates
+	rows  map[string]*storedRow
+	drawn [sequences]int
+	xids  uint32
+	table int // the version of one that is read after updates
 }
 
 type event struct {
@@ -104,7 +102,6 @@ func (a *actor) sleep(d time.Duration) {
 
 type storedRow struct {
 	version uint32
-	value   int // stands for all the updates that it has had, in their order
 	changed time.Time
 	lockers []*actor       // the first has the lock, and the others wait
 	table   int            // the version that its last user has left the table in
@@ -163,15 +160,9 @@ type history struct {
 	rows []string // that it has updated or locked, in order
 	ids  []givenID
 
-	read   []int          // the versions in which it has seen the table, under its rows
-	writes bool           // it changes the table
-	saw    map[string]int // the values in which it has found rows that it has not locked
-	missed bool           // someone who came later has found one of those untrue
-}
-
-// next returns the value that the history's update gives a row.
-func (h *history) next(value int) int {
-	return int(crc32.Update(uint32(value), crc32.IEEETable, []byte(h.name)))
+	read   []int // the versions in which it has seen the table, under its rows
+	writes bool  // it changes the table
+	missed bool  // someone who came later has found one of those untrue
 }
 
 type givenID struct {
@@ -203,12 +194,8 @@ func (w *world) commit(h *history, version uint32) {
 				r.highest[id.sequence] = id.value
 			}
 		}
-		if value, shown := h.saw[name]; shown {
-			w.require(value == r.value, "a false value: %s has committed after it was shown one of row %s", h.name, name)
-		}
 		if version != 0 {
-			r.version, r.value, r.changed = version, h.next(r.value), w.now
-			w.existed[r.value] = true
+			r.version, r.changed = version, w.now
 		}
 	}
 }

@@ -37,7 +37,6 @@ type Insertion struct {
 	timed    [][2]int // the rows and columns that take the time
 	inputs   int
 	uniques  []uniqueProbe
-	keyProbe string
 	local    []bool  // by Reference: whether the rehearsal looks for the parent
 	params   [][]int // by row and column: the parameter that it takes as it is, or -1
 }
@@ -69,16 +68,6 @@ func (u uniqueProbe) claim(row [][]byte, hash []byte) Claim {
 		}
 	}
 	return Claim{RowName("", u.name, key), u.columns}
-}
-
-// Foresee returns those claims that a row may have, and that take no store to name.
-func (r *Insertion) Foresee(row [][]byte) (claims []Claim) {
-	for _, u := range r.uniques {
-		if u.spelt && !slices.ContainsFunc(u.columns, func(i int) bool { return row[i] == nil }) {
-			claims = append(claims, u.claim(row, nil))
-		}
-	}
-	return claims
 }
 
 // Row is an inserted row, as its rehearsal found it.
@@ -157,7 +146,6 @@ func (s *Statement) RehearseInsert(t *Table, paramOIDs []uint32, store Source) (
 		source = fmt.Sprintf("(SELECT %s FROM %s OFFSET 0) cleave_stamped", w.selectList(stamped)+carried, source)
 	}
 	uniques, parents := w.uniqueProbes(r, random), w.parentProbes(r, store.Has)
-	r.writeKeyProbe()
 	returning, allowed := w.returning(aliasOf(in.GetRelation())), w.policiesOfInsert(r)
 	var inputs []string
 	if derived += allowed; !onlyStamps || t.RowSecurity {

@@ -31,7 +31,6 @@ type Probe struct {
 	Calling
 
 	picks     int // how many rows the key must find; 0 if the text does not tell
-	lending   lending
 	timed     []int
 	onlyTimed bool
 	guard     string // see guardCalls
@@ -113,7 +112,6 @@ func (s *Statement) RehearseUpdate(t *Table, paramOIDs []uint32, source Source) 
 	}
 	passes = "(" + passes + " AND " + w.computes(row) + ")"
 	holds := change.Guard + " AND " + passes
-	p.lending = lending{writer: w.writer, alias: alias, from: from, keyTerms: keyTerms, inputs: w.inputs, allowed: allowed, holds: holds, row: row}
 	var tail strings.Builder
 	for _, sum := range sums {
 		fmt.Fprintf(&tail, ", CASE WHEN %s THEN %s END", change.Guard, w.of(sum, row))
@@ -392,6 +390,9 @@ func (w *splitter) returned(resolve columns) []string {
 	})
 }
 
+// maxColumns is over PostgreSQL's limit.
+const maxColumns = 2048
+
 // describeSums gives each such result a column of its own in the image. Those of different types have different numbers.
 func (w *splitter) describeSums(change *Change, row image, sums []string, types []uint32) {
 	for i, sum := range sums {
@@ -511,9 +512,23 @@ func (p *Probe) Retimed(steps []Step, now []byte) []Step {
 // findTimed notes the inputs that are the time.
 func (w *splitter) findTimed(p *Probe) {
 	for i, input := range w.inputs {
-		if k := newReckoner(w.writer); k.term(k.parse(input)).oid == pgtype.TimestamptzOID && k.err == nil {
+		if w.isTime(w.parse(input)) {
 			p.timed = append(p.timed, i)
 		}
 	}
 	p.onlyTimed = len(p.timed) == w.timeUses
+}
+
+func (w *writer) isTime(n *pg.Node) bool {
+	if to := n.GetTypeCast().GetTypeName(); to != nil {
+		schema, name := analyze.SplitName(to.GetNames())
+		return (schema == "" || schema == "pg_catalog") && name == operandTypes[pgtype.TimestamptzOID] && to.GetTypmods() == nil && to.GetArrayBounds() == nil &&
+			w.isTime(n.GetTypeCast().GetArg())
+	}
+	need := int(n.GetParamRef().GetNumber()) - 1 - w.own
+	return need >= 0 && w.query.Needs[need].Kind == Time
+}
+
+func (w *writer) quote(name string) string {
+	return strings.Trim(w.print(pg.MakeColumnRefNode([]*pg.Node{pg.MakeStrNode(name)}, 0)), "()")
 }

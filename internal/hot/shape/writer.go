@@ -50,11 +50,10 @@ const (
 	Setting                 // the value that the transaction has given it, or NULL
 	Rivals                  // how many like updates may come first
 	Own
-	Lent // whether a loan has a value for the Own need of the same Index
 )
 
 var needTypes = [...]uint32{Time: pgtype.TimestamptzOID, Token: pgtype.TextOID, Draws: pgtype.BoolOID, ID: pgtype.Int8OID,
-	Setting: pgtype.TextOID, Rivals: pgtype.Int8OID, Own: 0, Lent: pgtype.BoolOID}
+	Setting: pgtype.TextOID, Rivals: pgtype.Int8OID, Own: 0}
 
 // Bind returns the rehearsal of one execution.
 func (q *Query) Bind(statement *wire.Query, supply func(Need) []byte) wire.Query {

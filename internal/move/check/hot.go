@@ -40,7 +40,7 @@ func hotFindings(standings []traffic.Standing) (findings []Finding) {
 		findings = append(findings, Finding{
 			Verdict: hotHeading, Kind: string(s.Way), Subject: s.Statement, headline: analyze.Abridge(s.Statement, longestHotHeadline),
 			Application: s.Application, Action: s.Change,
-			Detail: fmt.Sprintf("%s That is step %d of 4.\n    Why: %s (%d times, last on %s).", s.Limit(), s.Step, s.Why, s.Count, s.LastSeen.Format("2006-01-02 15:04")),
+			Detail: fmt.Sprintf("%s That is step %d of 3.\n    Why: %s (%d times, last on %s).", s.Limit(), s.Step, s.Why, s.Count, s.LastSeen.Format("2006-01-02 15:04")),
 		})
 	}
 	return findings

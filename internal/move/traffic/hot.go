@@ -14,13 +14,12 @@ type Way string
 const (
 	Batched Way = "batched" // its whole transaction commits in a batch
 	Late    Way = "late"    // it commits in a batch, once its transaction's other writes are prepared
-	Lent    Way = "lent"    // its transaction has the row on loan until it asks to commit, and then commits in a batch
 	Last    Way = "last"    // its transaction commits by itself, and takes the row only for that
 	Holder  Way = "holder"  // its transaction has the row while the client goes on
 )
 
 // steps numbers the ways as the manual does.
-var steps = map[Way]int{Batched: 1, Late: 2, Lent: 3, Last: 4, Holder: 4}
+var steps = map[Way]int{Batched: 1, Late: 2, Last: 3, Holder: 3}
 
 // shares says whether many transactions have the row at once.
 func (w Way) shares() bool { return w == Batched || w == Late }

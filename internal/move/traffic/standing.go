@@ -61,7 +61,7 @@ func standingsOf(seen []Seen) []Standing {
 		all[i].explain()
 	}
 	slices.SortStableFunc(all, func(a, b Standing) int {
-		ways := []Way{Holder, Last, Lent, Late, Batched}
+		ways := []Way{Holder, Last, Late, Batched}
 		return cmp.Or(cmp.Compare(slices.Index(ways, a.Way), slices.Index(ways, b.Way)), cmp.Compare(b.cost(), a.cost()))
 	})
 	return all

@@ -41,7 +41,7 @@ func (d *Deferral) stepsOf(item *deferred, q wire.Query, rivals int) ([]shape.St
 		return nil, "", err
 	}
 	key, shares := allotmentKey{script: sc, modelKey: session}, false
-	if item.usual = d.use.habit.Rushed(d.hot.crowd); item.usual && d.use.exact && !d.use.amidLoans && !d.Tx.HasWritten(item.at) {
+	if item.usual = d.use.habit.Rushed(d.hot.crowd); item.usual && d.use.exact && !d.Tx.HasWritten(item.at) {
 		key.params, shares = sc.probe.Likeness(&q)
 	}
 	if shares {
@@ -60,7 +60,7 @@ func (d *Deferral) stepsOf(item *deferred, q wire.Query, rivals int) ([]shape.St
 		a := &allotment{steps: steps, seen: p.seen, began: p.began}
 		a.left.Store(int32(2 * rivals / len(d.Cluster.Routers)))
 		d.hot.allotments.Add(key, a)
-		sc.echoes.models.Store(session, &model{outcome: shape.Outcome{Step: steps[0]}, seen: p.seen, began: p.began})
+		sc.echoes.models.Store(session, &model{columns: steps[0].Columns, seen: p.seen, began: p.began})
 	} else if shares {
 		d.hot.allotments.Remove(key)
 	}
@@ -71,7 +71,7 @@ func (d *Deferral) stepsOf(item *deferred, q wire.Query, rivals int) ([]shape.St
 func (d *Deferral) allotted(key allotmentKey) []shape.Step {
 	a, known := d.hot.allotments.Peek(key)
 	m := key.script.echoes.model(key.modelKey)
-	if !known || m == nil || !d.mayUse(m) || m.seen != a.seen || m.outcome.Columns != a.steps[0].Columns ||
+	if !known || m == nil || !d.mayUse(m) || m.seen != a.seen || m.columns != a.steps[0].Columns ||
 		slices.ContainsFunc(a.steps, func(s shape.Step) bool { return !d.hot.queue.Stands(s.Row, a.began) }) || a.left.Add(-1) < 0 {
 		return nil
 	}

@@ -16,7 +16,7 @@ import (
 func (d *Deferral) takesAlong(p *txn.Participant, items []*deferred) bool {
 	r := d.waiting
 	if r == nil || !strategy.PlainRead(r.Plan) || !r.Only(0) || r.State.Calls || clock.MaySpellTime(r.Plan, &r.Query) || !r.EndsPipeline() || r.Portal.MaxRows > 0 ||
-		!state.ParamsFit(r) || d.lent != nil || d.Tx.KeepsSnapshot() || len(d.Pinned) > 0 || d.HasOwnObjects() || d.keys.HasPending() ||
+		!state.ParamsFit(r) || d.Tx.KeepsSnapshot() || len(d.Pinned) > 0 || d.HasOwnObjects() || d.keys.HasPending() ||
 		len(txn.CrossedReads(p.Store.Last().State, r.Plan)) > 0 {
 		return false
 	}

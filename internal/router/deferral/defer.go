@@ -31,21 +31,14 @@ type hotUse struct {
 	rows     []string   // that its key picks, if its parameters tell
 	exact    bool       // those are the names that the queue knows
 	rivals   int        // the router's other transactions on them
-	claimed  []string   // while it was rehearsed
 	obstacle shape.Obstacle
 	awaited  bool // its client waits for its rows before it sends the rest of its transaction
-	borrows  bool // it wants them on loan
 	recalls  bool // it only asks for ids that its session has drawn
 	peeks    []peek
 	shows    []string // the sequences whose values its rehearsal draws for the client
 	kept     bool     // those would survive a failover
 	queued   bool     // it has asked the queue for them
 
-	amidLoans   bool // others have rows of its table handed on to them
-	followsLoan bool // its transaction had one before it
-	further     bool // and it wants another
-	byKey       bool // as in passenger
-	guessed     bool // the client has yet to send it
 }
 
 // answer is the outcome of an attempt to answer a statement without running it. With no tag it runs after all.
@@ -57,7 +50,6 @@ type answer struct {
 
 // TryDefer answers a statement without running it, if it can and that is worthwhile. It returns "" otherwise.
 func (d *Deferral) TryDefer(r *state.Request) (tag string, err error) {
-	defer d.giveBackAhead()
 	if err := d.sequences.CatchUp(r.Plan); err != nil {
 		return "", err
 	}
@@ -124,8 +116,8 @@ func (d *Deferral) studyHotUse(r *state.Request) bool {
 		u.awaited = u.Returns && !d.canWait(r)
 		d.studyUpdate(u, r.Alone)
 	}
-	if u.borrows = u.Kind != shape.Insert && d.wantsLoan(r); u.borrows || u.Kind == shape.Lock {
-		return u.borrows
+	if u.Kind == shape.Lock {
+		return false
 	}
 	// The first few of a rush began before there was one. They would hold their rows while all is still cold and slow.
 	rushed := func(habit *hot.Habit) bool { return habit.Rushed(d.hot.crowd) }
@@ -170,7 +162,6 @@ func (d *Deferral) countOnRows(u *hotUse, at *store.Store) {
 }
 
 func (st *study) inserted(u *hotUse, plan *analyze.Plan) {
-	st.filled = with(st.filled, u.Table.Qualified)
 	if st.lead(u.habit); st.first == nil {
 		return
 	}
@@ -219,7 +210,6 @@ func (st *study) updated(u *hotUse, alone bool) {
 	}
 	if st.sequel.More = st.sequel.Draws != nil || st.sequel.Live != nil; st.first == nil {
 		st.first = u.habit
-		st.first.Count(1)
 	} else {
 		st.sequel.Write(u.Table.Qualified)
 	}
@@ -252,7 +242,6 @@ func (d *Deferral) TeachHabits() {
 			habit.Precedes("")
 		}
 		st.sequel.Ticketed = d.ticket.taken
-		st.first.Shown(st.shown, d.isUnfitForLoans())
 		st.first.Learn(st.sequel)
 	}
 }
@@ -307,10 +296,8 @@ func (d *Deferral) rehearse(r *state.Request) (answer, error) {
 	switch riding := d.isRiding(); {
 	case riding && u.Kind == shape.Insert:
 		return d.tryRiding(r)
-	case riding && d.Any(), (u.Kind == shape.Update || u.borrows) && d.mayHaveLocked(u.Table):
+	case riding && d.Any(), u.Kind == shape.Update && d.mayHaveLocked(u.Table):
 		return answer{obstacle: errHolds}, nil
-	case d.readsBack():
-		return d.rehearseLoan(r, d.Tx.View.Place(u.keyed.Table.Group).Store)
 	case u.Kind == shape.Read:
 		return d.rehearseRead(r)
 	}
@@ -325,9 +312,6 @@ func (d *Deferral) rehearse(r *state.Request) (answer, error) {
 	if err != nil {
 		return answer{}, err
 	}
-	if err := d.awaitLentToRehearse(r); err != nil {
-		return answer{}, err
-	}
 	if u.Kind == shape.Insert {
 		return d.rehearseInsert(r, at)
 	}
@@ -335,9 +319,6 @@ func (d *Deferral) rehearse(r *state.Request) (answer, error) {
 		if i := slices.IndexFunc(rows, func(row *ownRow) bool { return u.Picks(&u.query, def, row.values) }); i >= 0 {
 			return d.rehearseAmendment(r, at, def, rows[i])
 		}
-	}
-	if u.borrows {
-		return d.rehearseLoan(r, at)
 	}
 	return d.rehearseUpdate(r, at)
 }
@@ -398,10 +379,7 @@ func (d *Deferral) sendRehearsal(at *store.Store, sc *script, q wire.Query, drew
 	case d.ticket.drawing != nil:
 		p, err = d.rehearseInTurn(at, q)
 	default:
-		d.noteTrip(sc, q.ResultFormats)
-		if p = d.takeOutcome(&q); p == nil {
-			p = d.rideJointly(at, sc.joint, q)
-		}
+		p = d.rideJointly(at, sc.joint, q)
 		d.foreseeScript(sc)
 	}
 	switch {

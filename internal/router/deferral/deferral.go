@@ -13,9 +13,6 @@
 //	savepoints.go keeps statements deferred across those
 //	undefer.go  runs deferred statements after all, ahead of any other that needs their rows
 //	flush.go    is how they then run
-//	loan.go     answers those that need a hot row's value, while the queue lends it the row
-//	ahead.go    makes their trips before they come, as forerun.go does for further rows
-//	lent.go     has other statements wait for the orders that such a borrower has seen
 //	hold.go     queues a statement that locks a hot row for itself
 //	guest.go    lets one that draws none of the members' ids have its row between two batches
 //	unqueued.go queues one that names no row, and has the first ticket wait for any that has not queued
@@ -76,7 +73,6 @@ type postponed struct {
 	onlyEmptied []string // see noteEmptied
 
 	holding
-	borrowing
 	visit
 	footing    footing
 	committing bool
@@ -118,8 +114,7 @@ type deferred struct {
 	usual    bool // it is one of a rush
 	steps    []shape.Step
 	tag      string
-	sightOf  *script // of the statement, if this only stands for what that has seen of one row on loan
-	place    int     // among the open transactions at a row that runs low, from 1; see keepPlace
+	place    int // among the open transactions at a row that runs low, from 1; see keepPlace
 }
 
 // ownRow is a row whose insert is deferred.
@@ -138,10 +133,7 @@ type study struct {
 	updates []*hot.Habit // those of them that are updates themselves
 	first   *hot.Habit   // of its first update by key
 	tables  []string     // that it has updated by key
-	filled  []string     // and that it has inserted into
-	length  int          // in statements, from its first update by key
 	sequel  hot.Sequel
-	shown   bool // it has needed the value of a row that it locks
 	// It has run an insert that the rest of its kind will defer. If it wasted a ticket, they would all fail.
 	straggles        bool
 	awaited, unknown bool // see guesses
@@ -260,9 +252,6 @@ func (d *Deferral) End(committed bool) {
 	for _, habit := range d.study.leading {
 		habit.Precedes("")
 		habit.Leave()
-	}
-	if d.study.first != nil {
-		d.study.first.Count(-1)
 	}
 	d.postponed = postponed{}
 }

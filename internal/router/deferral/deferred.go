@@ -33,9 +33,6 @@ func (d *Deferral) ReadyDeferred() error {
 		if d.isRiding() && !d.keys.ChecksLate() && len(d.Pinned) == 0 {
 			return d.boardRiders()
 		}
-		if d.hasBareSight() {
-			return d.TurnHolder(errBare)
-		}
 		path, why := strategy.ChooseCommit(strategy.Commit{
 			Deferred: true, Unpreparable: d.unpreparable(), SharesStore: d.has(shared),
 			NeedsRows: d.has(func(item *deferred) bool { return shared(item) && (item.isUpdate() || d.HasHoles()) }),
@@ -147,7 +144,7 @@ func (d *Deferral) CommitDeferred(voters []*txn.Participant) (err error) {
 			break
 		}
 	}
-	if d.noteRepaid(reply, err); err != nil {
+	if err != nil {
 		return err
 	}
 	d.Tx.Outcome = txn.Committed
@@ -204,7 +201,6 @@ func (d *Deferral) refusalOf(reply batch.Reply, err error, whole bool) error {
 func (d *Deferral) commitRequest() (r *batch.Request, stores []*store.Store, specs []*batch.Interned) {
 	work := &batch.Deferred{Stores: d.seen, Reads: d.reads}
 	r = &batch.Request{Deferred: work, Request: queue.Request{Want: queue.Commit, Rows: d.updatedRows(), Ticketed: d.ticket.taken, Does: d.pendingWrites()}}
-	r.Values, r.Heir = d.handOn(r.Rows), d.lenders != nil
 	for _, p := range d.Tx.Participants() {
 		r.Does = with(r.Does, p.Wrote...)
 	}

@@ -27,9 +27,6 @@ func (d *Deferral) tryDraw(r *state.Request) (tag string, err error) {
 	if err := d.keeper.RefuseMissedSettings(r); err != nil {
 		return "", err
 	}
-	if _, err := d.awaitLentIn(t.Table); err != nil {
-		return "", err
-	}
 	at, err := d.Tx.Locate(t.Table, true)
 	if err != nil {
 		return "", err

@@ -37,7 +37,7 @@ type modelKey struct{ user, settings string }
 // model is a rehearsal whose rows have passed.
 type model struct {
 	rows    []shape.Row
-	outcome shape.Outcome // of a loan, in their place
+	columns int // of an update, in their place
 	query   wire.Query
 	seen    batch.Seen
 	began   time.Time
@@ -67,10 +67,10 @@ func (e *echoes) model(key modelKey) *model {
 	return m
 }
 
-// mayUse sends one transaction for a later model, before that is too old for anyone. It spares those that have a busy row on loan.
+// mayUse sends one transaction for a later model, before that is too old for anyone.
 func (d *Deferral) mayUse(m *model) bool {
 	started := d.Tx.Started
-	return !m.began.Before(started) && (d.lenders != nil || time.Since(m.began) <= time.Since(started)/2 || !m.renewed.CompareAndSwap(false, true))
+	return !m.began.Before(started) && (time.Since(m.began) <= time.Since(started)/2 || !m.renewed.CompareAndSwap(false, true))
 }
 
 // echo returns the insert's rows, or nil if it must be rehearsed.

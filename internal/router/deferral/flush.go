@@ -88,8 +88,6 @@ func (d *Deferral) runDeferredAt(p *txn.Participant, items []*deferred) error {
 	for i, result := range results[:min(len(results), len(items))] {
 		if item := items[i]; item.hole {
 			d.fillHole(item, result.Rows, result.Tag)
-		} else if item.sightOf != nil && result.Tag != item.tag {
-			return d.belie(item)
 		} else if item.isUpdate() && result.Tag != item.tag {
 			return errOtherwise("An update was answered with " + item.tag + ", and its result was " + result.Tag + ".")
 		}
@@ -122,9 +120,6 @@ func (d *Deferral) queriesFor(p *txn.Participant, items []*deferred) ([]wire.Que
 		d.footing.noteRun(item)
 		d.keys.WatchLateWrites(r.Plan)
 		queries = append(queries, r.Query)
-		if item.sightOf != nil && item.table.Group != 0 { // it fires no trigger
-			checks = append(checks, txn.EnterQuery(item.table.Group))
-		}
 		alike := slices.DeleteFunc(slices.Clone(items), func(other *deferred) bool { return !item.sharesCheck(other) })
 		if alike[0] == item {
 			checks = append(checks, d.undisturbed(alike))
@@ -136,10 +131,6 @@ func (d *Deferral) queriesFor(p *txn.Participant, items []*deferred) ([]wire.Que
 // requestFor returns a statement that has a deferred one's effect, ready to run.
 func (d *Deferral) requestFor(item *deferred) (*state.Request, error) {
 	r := &state.Request{Statement: item.request.Statement, Query: item.request.Query, Alone: d.Tx.Alone}
-	if item.sightOf != nil {
-		r.Query = item.lockQuery()
-		return r, nil
-	}
 	if !item.isUpdate() {
 		r.Query = item.insertQuery()
 		found, err := d.Analyze(r.Query.SQL)

@@ -7,6 +7,7 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+	"sync"
 	"time"
 
 	"cleave/internal/hot/batch"
@@ -77,11 +78,10 @@ func (d *Deferral) giveBack() {
 	if d.guest { // it has locked them all
 		return
 	}
-	if (d.lent != nil || d.ticket.taken) && d.ordered() { // it must yet settle, or may roll back to a savepoint and commit
+	if d.ticket.taken && d.ordered() { // it may roll back to a savepoint and commit
 		return
 	}
 	d.leaveQueue()
-	d.borrowing = borrowing{}
 	if d.ticket = (ticket{}); !d.Any() || d.sole && !d.ordered() {
 		d.held, d.sole = nil, false
 	}
@@ -92,9 +92,15 @@ func (d *Deferral) askQueue(stores []*store.Store, r *batch.Request, specs ...*b
 	return d.question(&d.queue, stores, r, specs...)()
 }
 
+// meanwhile begins a question, and returns what waits for its answer.
+func meanwhile(ask func() (batch.Reply, error)) func() (batch.Reply, error) {
+	answer := sync.OnceValues(ask)
+	go func() { _, _ = answer() }()
+	return answer
+}
+
 // question returns the rest of askQueue, which touches nothing of the session but its dealings with the queue.
 func (d *Deferral) question(t *batch.Txn, stores []*store.Store, r *batch.Request, specs ...*batch.Interned) func() (batch.Reply, error) {
-	d.giveBackAhead()
 	d.noteClaim(r.Request)
 	origin, err := d.queueOrigin()
 	if err != nil {
@@ -115,7 +121,7 @@ func (d *Deferral) question(t *batch.Txn, stores []*store.Store, r *batch.Reques
 	for i, at := range stores {
 		indexes[i] = at.Index
 	}
-	ctx, limit := d.boundsOf(r)
+	ctx, limit := d.Tx.Context(), d.Env.Timeouts.Lock
 	var moving []int
 	if (r.Want == queue.Hold || r.Want == queue.Approach) && d.held == nil {
 		d.enterSequel()
@@ -149,14 +155,6 @@ func (d *Deferral) question(t *batch.Txn, stores []*store.Store, r *batch.Reques
 		}
 		return reply, err
 	}
-}
-
-// boundsOf returns what ends a request's wait. No cancel is meant for a try.
-func (d *Deferral) boundsOf(r *batch.Request) (context.Context, time.Duration) {
-	if r.Try != 0 {
-		return d.Life, 0
-	}
-	return d.Tx.Context(), d.Env.Timeouts.Lock
 }
 
 // approach comes before a transaction runs what it has deferred in order to hold rows. In a crowd it first waits to be

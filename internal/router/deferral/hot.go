@@ -13,7 +13,6 @@ import (
 	"cleave/internal/base/rpc"
 	"cleave/internal/hot"
 	"cleave/internal/hot/batch"
-	"cleave/internal/hot/licence"
 	"cleave/internal/hot/shape"
 	"cleave/internal/pg/auth"
 	"cleave/internal/router/state"
@@ -39,17 +38,14 @@ type HotRows struct {
 	backlog    hot.Backlog
 	service    *batch.Service // a coordinator's queue, or a router's for when no coordinator answers
 	queue      *batch.Client
-	licences   *licence.Waiter
 	habits     *lru.Cache[string, *hot.Habit] // by a statement's shape, so that they outlast a catalog
 	tables     *lru.Cache[tableKey, *definition]
 	learning   sync.Mutex   // a new template
 	seated     atomic.Int64 // see Seated
 	library    *shape.Library
 	answers    *lru.Cache[statementKey, *sync.Map]
-	scarce     sync.Map                       // its keys are the rows that a session has stopped yielding on
-	trueNames  *lru.Cache[string, string]     // of rows, by their other names
-	shuttles   sync.Map                       // shuttleKey -> *shuttle
-	successors *lru.Cache[uint64, *successor] // by path
+	scarce     sync.Map // its keys are the rows that a session has stopped yielding on
+	shuttles   sync.Map // shuttleKey -> *shuttle
 	errands    *lru.Cache[errandKey, *shape.Errand]
 	allotments *lru.Cache[allotmentKey, *allotment]
 }
@@ -57,10 +53,8 @@ type HotRows struct {
 // NewHotRows returns a router's. Batches take their connections from pools.
 func NewHotRows(r *state.Shared, pools *pool.Pools, coordinators *rpc.Client) *HotRows {
 	h := &HotRows{Shared: r}
-	h.trueNames, _ = lru.New[string, string](maxShapes)
 	h.errands, _ = lru.New[errandKey, *shape.Errand](maxShapes)
 	h.allotments, _ = lru.New[allotmentKey, *allotment](maxShapes)
-	h.successors, _ = lru.New[uint64, *successor](maxShapes)
 	h.habits, _ = lru.New[string, *hot.Habit](maxShapes)
 	h.tables, _ = lru.New[tableKey, *definition](maxShapes)
 	h.answers, _ = lru.New[statementKey, *sync.Map](maxShapes)
@@ -73,9 +67,8 @@ func NewHotRows(r *state.Shared, pools *pool.Pools, coordinators *rpc.Client) *H
 	seeded := func(v *view.View) []*store.Store {
 		return slices.Compact(append([]*store.Store{h.Stores.First()}, v.Seeded...))
 	}
-	h.licences = licence.NewWaiter(h.Stores, coordinators, func() []*store.Store { return seeded(h.Tracker.Latest()) })
 	h.service = batch.NewService(batch.Cluster{
-		Stores: h.Stores, Committer: committer, Barrier: barrier, Licences: h.licences, Pools: pools, Token: h.Token, Reread: h.reread, KeepCeilings: h.Transactions.KeepCeilings,
+		Stores: h.Stores, Committer: committer, Barrier: barrier, Pools: pools, Token: h.Token, Reread: h.reread, KeepCeilings: h.Transactions.KeepCeilings,
 		Using: func(at *store.Store, login auth.Login) { h.readyForFlips(pools, at, login) },
 		Picture: func() batch.Picture {
 			v := h.Tracker.Latest()

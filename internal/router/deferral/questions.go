@@ -12,10 +12,7 @@ import (
 
 // Meet comes before anything else is done with one of the client's statements.
 func (d *Deferral) Meet(r *state.Request) {
-	d.meetAhead(r != nil)
-	if d.running, d.use = r, (hotUse{followsLoan: d.lent != nil}); d.study.first != nil && r != nil {
-		d.study.length++
-	}
+	d.running, d.use = r, hotUse{}
 }
 
 // Wants says whether a statement that the client has sent behind the present one is worth a rehearsal.

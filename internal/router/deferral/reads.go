@@ -112,14 +112,6 @@ func (d *Deferral) storeOf(relations []*catalog.Relation, writer bool) (only *st
 
 // readOutside runs queries of stored rows outside the transaction. It returns nil if they fail, or their tables move.
 func (d *Deferral) readOutside(tables []*catalog.Relation, queries ...wire.Query) []wire.Result {
-	if _, err := d.awaitLentIn(tables...); err != nil {
-		return nil
-	}
-	return d.readDecided(tables, queries...)
-}
-
-// readDecided is readOutside that waits for no undecided order.
-func (d *Deferral) readDecided(tables []*catalog.Relation, queries ...wire.Query) []wire.Result {
 	at, _ := d.storeOf(tables, true) // as for a writer, a flip then waits. The statement itself meets any error again.
 	if at == nil || d.Tx.AwaitBarrierAt(d.Tx.Context(), at, namesOf(tables)) != nil {
 		return nil

@@ -1,7 +1,6 @@
 package deferral
 
 import (
-	"cmp"
 	"errors"
 	"slices"
 	"strconv"
@@ -42,14 +41,10 @@ func (d *Deferral) rehearseInsert(r *state.Request, at *store.Store) (answer, er
 	d.peekAhead(in)
 	d.use.shows = d.shownSequences(in)
 	for claimed := false; ; claimed = true {
-		rows, err := d.echoAndProbe(at, sc, ids, q.ResultFormats)
-		if err != nil {
-			return answer{}, err
-		}
+		rows := d.echo(at, sc, ids)
 		if rows == nil {
-			claiming := d.claimMeanwhile(at, sc, ids)
 			p, obstacle, err := d.sendRehearsal(at, sc, q, len(in.Slots) > 0 && !hides || in.Draws != nil)
-			if err = cmp.Or(claiming(), err); obstacle != "" || err != nil {
+			if obstacle != "" || err != nil {
 				return answer{obstacle: obstacle}, err
 			}
 			rows = in.Read(p.results[0])
@@ -158,7 +153,7 @@ func (d *Deferral) judgeRows(item *deferred, rows []shape.Row, claimed bool) (a 
 			}
 		}
 	}
-	if !claimed && slices.ContainsFunc(claims, func(name string) bool { return !slices.Contains(d.use.claimed, name) }) {
+	if !claimed && len(claims) > 0 {
 		if a, again, err = d.claim(item.at, claims); again || a.obstacle != "" || err != nil {
 			return a, again, err
 		}

@@ -202,8 +202,7 @@ func sameInputs(a, b []shape.Step) bool {
 // false if the statement had better wait in the store.
 func (d *Deferral) awaitFree(item *deferred) (bool, error) {
 	taken := slices.ContainsFunc(item.steps, func(step shape.Step) bool { return step.Taken && step.Matches })
-	lent := d.hot.heat.HasDeferredWrites(lentIn(item.table.Table))
-	if t := d.Env.Timeouts; item.hole || item.matched() == 0 || !taken && !lent && t.Lock == 0 && t.Statement == 0 && !d.Tx.IsLate() {
+	if t := d.Env.Timeouts; item.hole || item.matched() == 0 || !taken && t.Lock == 0 && t.Statement == 0 && !d.Tx.IsLate() {
 		return true, nil
 	}
 	reply, err := d.askQueue([]*store.Store{item.at}, &batch.Request{Request: queue.Request{Want: queue.Free, Rows: rowsOf(item), Taken: taken}}, item.script.spec)

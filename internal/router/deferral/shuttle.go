@@ -36,7 +36,6 @@ type passenger struct {
 	queries  []wire.Query
 	joint    *shape.Joint // of its one query, or nil
 	shows    []string     // as in hotUse
-	byKey    bool         // its queries find all their rows so
 	kept     bool
 	results  []wire.Result
 	seen     batch.Seen
@@ -65,7 +64,7 @@ func (d *Deferral) rideJointly(at *store.Store, joint *shape.Joint, queries ...w
 		if !ok {
 			found, _ = d.hot.shuttles.LoadOrStore(key, &shuttle{Width: d.hot.pipelines})
 		}
-		sh, me := found.(*shuttle), &passenger{calling: d.use.calling, queries: queries, joint: joint, shows: d.use.shows, byKey: d.use.byKey || d.use.guessed} //nolint:forcetypeassert // the map holds nothing else
+		sh, me := found.(*shuttle), &passenger{calling: d.use.calling, queries: queries, joint: joint, shows: d.use.shows} //nolint:forcetypeassert // the map holds nothing else
 		if sh.DoPaced(me, combine.GapIf(d.canShareTrips()), func(aboard []*passenger) { d.sendShuttle(at, settings, parties(aboard)) }); sh.Idle() {
 			d.hot.shuttles.CompareAndDelete(key, sh)
 		}
@@ -80,12 +79,12 @@ func (d *Deferral) rideJointly(at *store.Store, joint *shape.Joint, queries ...w
 
 // canShareTrips says whether the transaction is in a crowd, and none of that waits for it.
 func (d *Deferral) canShareTrips() bool {
-	return !d.ticket.taken && !d.use.borrows && d.isPatient()
+	return !d.ticket.taken && d.isPatient()
 }
 
 // isPatient says whether it is in a crowd, has no row to itself, and keeps no flip waiting.
 func (d *Deferral) isPatient() bool {
-	return d.held == nil && d.lent == nil && !d.holdsLocks() && d.Crowded() && !d.Tracker.Latest().AnyHeld()
+	return d.held == nil && !d.holdsLocks() && d.Crowded() && !d.Tracker.Latest().AnyHeld()
 }
 
 // outwaitLimit is how long a transaction that a schema change may be waiting for waits for that change, unseen by any store.
@@ -93,7 +92,7 @@ const outwaitLimit = 200 * time.Millisecond
 
 func (d *Deferral) mayOutwait(start time.Time) bool {
 	waited, limit := time.Since(start), d.Env.Timeouts.Lock
-	return !d.use.guessed && (limit == 0 || waited < limit) && (waited < outwaitLimit || !d.holdsLocks()) && d.Tx.PauseSince(start)
+	return (limit == 0 || waited < limit) && (waited < outwaitLimit || !d.holdsLocks()) && d.Tx.PauseSince(start)
 }
 
 // holdsLocks says whether the transaction may hold any in a store.
@@ -120,7 +119,7 @@ func parties(aboard []*passenger) (all []party) {
 }
 
 func (all party) mayScan() bool {
-	return !all[0].byKey && (all[0].joint == nil || all[0].joint.Calls)
+	return all[0].joint == nil || all[0].joint.Calls
 }
 
 func (all party) queue(conn *pool.Conn) {

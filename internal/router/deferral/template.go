@@ -32,8 +32,7 @@ type template struct {
 	*shape.Statement
 	declared []uint32 // the parameter types that it came with
 	habit    *hot.Habit
-	reading  *shape.Reading   // of a Read
-	keyed    *shape.Statement // likewise
+	reading  *shape.Reading // of a Read
 
 	described *sync.Map // the text of the statement, or of a query made from it -> *lazy[*described]
 	scripts   sync.Map  // scriptKey -> *lazy[*script]
@@ -48,18 +47,16 @@ type described struct {
 // script is how a statement is rehearsed. One of its parts is set, or else the obstacle.
 type script struct {
 	*described
-	obstacle          shape.Obstacle
-	spec              *batch.Interned
-	insertion         *shape.Insertion
-	echoes            echoes
-	joint             *shape.Joint // of its insertion or its probe
-	probe             *shape.Probe
-	loan              *shape.Loan
-	sight, firedSight *script // of a loan
-	amendment         *shape.Amendment
-	reading           *shape.Query
-	foreseen          atomic.Value // the placement for which its successor was last written
-	denied            sync.Map     // its keys are the roles that may not read what the rehearsal does
+	obstacle  shape.Obstacle
+	spec      *batch.Interned
+	insertion *shape.Insertion
+	echoes    echoes
+	joint     *shape.Joint // of its insertion or its probe
+	probe     *shape.Probe
+	amendment *shape.Amendment
+	reading   *shape.Query
+	foreseen  atomic.Value // the placement for which its successor was last written
+	denied    sync.Map     // its keys are the roles that may not read what the rehearsal does
 }
 
 // written returns the table of an insert or of an update of stored rows.
@@ -69,8 +66,6 @@ func (sc *script) written() *shape.Table {
 		return sc.insertion.Table
 	case sc.probe != nil:
 		return sc.probe.Table
-	case sc.loan != nil:
-		return sc.loan.Table
 	}
 	return nil
 }
@@ -131,7 +126,7 @@ func (d *Deferral) recognize(r *state.Request) (*template, wire.Query) {
 			t.habit = earlier
 		}
 		if st.Kind == shape.Read {
-			t.reading, t.keyed = st.Reading(), st.Keyed()
+			t.reading = st.Reading()
 		}
 	} else if known != nil {
 		return nil, q

@@ -30,11 +30,8 @@ func (d *Deferral) recordBatched(late bool) {
 	} else if d.ticket.taken {
 		t.Reason = "its transaction is given ids after it, and so takes a ticket and commits in that order"
 	}
-	if d.lent != nil {
-		t.Way, t.Reason = traffic.Lent, "its transaction needs the row's value, and so has the row on loan until it asks to commit"
-	}
 	for item := range d.pending {
-		if item.isUpdate() && item.sightOf == nil && d.hot.heat.Hot(item.table.Table) {
+		if item.isUpdate() && d.hot.heat.Hot(item.table.Table) {
 			t.Table, t.Statement = item.table.Table, item.request.Plan
 			d.Tx.Uses.Takes(t)
 		}

@@ -97,7 +97,7 @@ func (d *Deferral) TurnHolder(reason shape.Obstacle) error {
 			break
 		}
 	}
-	return d.lockLoans(d.runAllDeferred)
+	return d.runAllDeferred()
 }
 
 func hidesIDs(item *deferred) bool {
@@ -196,7 +196,7 @@ func (item *deferred) follows(earlier *deferred) bool {
 // falters says whether a transaction takes its ticket's rows for a statement that is likely to fail, and is sure to change them.
 func (d *Deferral) falters() bool {
 	return d.ticket.taken && d.ordered() && len(d.Tx.Savepoints()) == 0 && slices.Contains([]shape.Obstacle{errNoParent, errDenied, errUnrehearsed}, d.use.obstacle) &&
-		!d.has(func(item *deferred) bool { return item.hole || item.sightOf != nil || item.matched() < len(item.steps) })
+		!d.has(func(item *deferred) bool { return item.hole || item.matched() < len(item.steps) })
 }
 
 // holdDeferred gets the pending updates' rows from the queue. Under their locks they must be as a ticket has vouched for.

@@ -32,7 +32,7 @@ type understudy struct {
 // foreseeScript follows a rehearsal. It does not wait.
 func (d *Deferral) foreseeScript(sc *script) {
 	v, t := d.Tx.View, d.use.template
-	if v.Next == nil || t == nil || sc.loan != nil || sc.described == nil || sc.written() == nil || sc.foreseen.Swap(v.Next.Placement) == v.Next.Placement {
+	if v.Next == nil || t == nil || sc.described == nil || sc.written() == nil || sc.foreseen.Swap(v.Next.Placement) == v.Next.Placement {
 		return
 	}
 	settings, err := d.keeper.RehearsalSettings()

@@ -30,9 +30,6 @@ func (x *Executor) CommitWrites() error {
 	if err := x.Deferral.ReadyDeferred(); err != nil {
 		return err
 	}
-	if err := x.Deferral.AwaitLentToCommit(); err != nil {
-		return err
-	}
 	if err := x.runLateWork(); err != nil {
 		return err
 	}

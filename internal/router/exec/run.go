@@ -40,9 +40,7 @@ func (x *Executor) Try(r *state.Request) (string, error) {
 	}
 	untouched, marked := x.Untouched(homes), x.bookmarkRead(r, homes)
 	tag, err := x.Confirming(x.runsOf(r, homes), func() (string, error) {
-		return x.excludingChildren(homes, r, func() (string, error) {
-			return x.heedingStranded(homes, r, func() (string, error) { return x.runIn(homes, r) })
-		})
+		return x.excludingChildren(homes, r, func() (string, error) { return x.runIn(homes, r) })
 	})
 	marked = x.remaining(marked)
 	if _, again := errors.AsType[*AgainError](err); again {

@@ -17,7 +17,7 @@ func (s *session) commit() (err error) {
 	}
 	s.Deferral.TeachHabits()
 	if err := s.listening(s.executor.CommitWrites); err != nil {
-		err = s.Sequences.ConcealLostIDs(s.Deferral.Settle(err))
+		err = s.Sequences.ConcealLostIDs(err)
 		s.rollback()
 		return err
 	}

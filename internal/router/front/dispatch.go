@@ -108,8 +108,6 @@ func (s *session) dispatchOnce(r *state.Request) (tag string, err error) {
 		if tag, err := s.answerOrQueue(r); tag != "" || err != nil {
 			return tag, err
 		}
-	} else if err := s.Deferral.AwaitLent(r); err != nil {
-		return "", err
 	}
 	if tag, err = s.follow(r); !hot && !planOf(r.Plan).mayBeHot { // a schema change may have given it another plan
 		return tag, err
@@ -125,9 +123,6 @@ func (s *session) dispatchOnce(r *state.Request) (tag string, err error) {
 func (s *session) answerOrQueue(r *state.Request) (string, error) {
 	if tag, err := s.tryWithoutRunning(r); tag != "" || err != nil {
 		return tag, err
-	}
-	if err := s.Deferral.AwaitLent(r); err != nil {
-		return "", err
 	}
 	if err := s.Deferral.MakeWay(r); err != nil {
 		return "", err

@@ -73,7 +73,7 @@ func (s *session) ConvoyFor(p *txn.Participant, r *state.Request) state.Follower
 
 // readFollower takes the next execution, if that is whole and plain, and nothing about it is in doubt.
 func (s *session) readFollower(unread *wire.Fields, unnamed *statement, plain func(*analyze.Plan) bool) (f follower, ok bool) {
-	if len(unread.Rest) == 0 || s.Deferral.AmidLoans() {
+	if len(unread.Rest) == 0 {
 		return f, false
 	}
 	kind, body := unread.Message()

@@ -95,7 +95,6 @@ func (s *session) serve() error {
 	for midway := false; ; {
 		if !s.in.HasMessage() && s.Out.Empty() {
 			s.lookout.watch(0)
-			s.Deferral.LookAhead()
 			if err := s.idle(); err != nil {
 				return err
 			}
@@ -230,7 +229,7 @@ func shiftPosition(err error, by int) error {
 // fail reports an error, which ends an implicit transaction and dooms an explicit one. If the session has been killed,
 // that is all that its client will be told, and fatal is true.
 func (s *session) fail(err error) (fatal bool) {
-	err = s.Deferral.Settle(cmp.Or(s.Deferral.FillHoles(), err)) // a statement that left a hole came earlier
+	err = cmp.Or(s.Deferral.FillHoles(), err) // a statement that left a hole came earlier
 	e := s.Tx.Explain(s.Sequences.ConcealLostIDs(err))
 	s.CountError(err, e)
 	if s.committedEarly {

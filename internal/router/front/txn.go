@@ -116,7 +116,7 @@ func (s *session) end(r *state.Request) (tag string, err error) {
 		if tx.Failed {
 			s.rollback()
 		} else {
-			err = cmp.Or(s.Deferral.Settle(nil), s.rollBackKeepingIDs())
+			err = s.rollBackKeepingIDs()
 		}
 	}
 	if r.Chain && err == nil {

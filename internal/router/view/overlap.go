@@ -5,7 +5,6 @@ import (
 	"slices"
 	"sync/atomic"
 
-	"cleave/internal/hot/licence"
 	"cleave/internal/store"
 )
 
@@ -17,7 +16,6 @@ type history struct {
 	yielded atomic.Int64 // the last after which it may have handed a group over
 	paired  atomic.Int64 // the first that shows all the moves which it has begun
 
-	stranded atomic.Int64 // the last to have had news of a stranded licence
 }
 
 const stillYielding = math.MaxInt64
@@ -31,9 +29,6 @@ func (h *history) observe(previous, state *store.State, lapsed bool) {
 	}
 	if h.yielded.Load() == stillYielding && !slices.ContainsFunc(state.Authority, inFlip) {
 		h.yielded.Store(state.Version - 1)
-	}
-	if licence.StrandedBetween(previous, state) {
-		h.stranded.Store(state.Version)
 	}
 	isNewMove := func(a store.Authority) bool {
 		was, _ := previous.Group(a.Group)
@@ -56,11 +51,6 @@ func (v *View) Version(at *store.Store) int64 {
 // the caller's last sight of a running lease there.
 func (t *Tracker) MayHaveHanded(at *store.Store, since int64) bool {
 	return t.histories.Of(at).yielded.Load() >= since
-}
-
-// StrandedSince says likewise whether a licence has been stranded there, or such a one has ended.
-func (t *Tracker) StrandedSince(at *store.Store, version int64) bool {
-	return t.histories.Of(at).stranded.Load() > version
 }
 
 // KnewMoves says whether a view is sure to show every move of a store's tables that has begun.

@@ -5,8 +5,8 @@ import urllib.request
 from typing import Any
 
 from crowd import STOCK, Client, heat, run
-from loans import until
 from rig import cluster, connect, verdict
+from turns import until
 
 SCHEMA = STOCK + """INSERT INTO stock SELECT generate_series(2, 400), 1000; ALTER TABLE stock ADD CHECK (qty >= 0);
 CREATE TABLE events (id bigserial PRIMARY KEY); CREATE TABLE audit (id bigserial PRIMARY KEY); CREATE TABLE notes (n int)"""

@@ -3,8 +3,8 @@
 from concurrent.futures import ThreadPoolExecutor
 
 from crowd import run
-from loans import SCHEMA, TAKE
 from rig import cluster, connect, verdict
+from turns import SCHEMA, TAKE
 
 POLICY = """; CREATE ROLE buyer; GRANT ALL ON stock TO buyer; ALTER TABLE stock ADD tenant int DEFAULT 7, ENABLE ROW LEVEL SECURITY;
 CREATE POLICY own ON stock USING (tenant = current_setting('app.tenant')::int)"""

@@ -1,8 +1,8 @@
 #!/usr/bin/python3
-"""A transaction that has a hot row on loan gets the answers of one PostgreSQL, whatever it goes on to do."""
+"""A transaction that is shown a hot row in a crowd gets the answers of one PostgreSQL, whatever it goes on to do."""
 from crowd import heat, run
-from loans import SCHEMA, TAKE, lend, loans
 from rig import cluster, connect, plain, verdict
+from turns import SCHEMA, TAKE, throng
 
 MORE = """; CREATE TYPE mood AS ENUM ('calm', 'wild');
 ALTER TABLE stock ADD price numeric(6, 2) DEFAULT 1.5, ADD note varchar(5), ADD mood mood DEFAULT 'calm', ADD small smallint DEFAULT 32000,
@@ -46,11 +46,10 @@ with cluster("shared", nodes=1, routers=1) as c, plain() as reference:
         connect(dsn).execute(SCHEMA + MORE)
     for name, statements in CASES.items():
         script = ["BEGIN", TAKE.format(1), *statements, "COMMIT", "SELECT * FROM stock WHERE id > 0 ORDER BY id", "SELECT * FROM bins WHERE id > 0", "TABLE buyers", "TABLE sales"]
-        lend(c, TAKE.format(0))
+        throng(c, TAKE.format(0))
         if "trigger" in name:
             heat(router, "UPDATE bins SET held = held + 1 WHERE id = 0")
-        before, got, expected = loans(c), run(router, script), run(reference, script)
-        assert loans(c) > before, f"{name} had no loan"
+        got, expected = run(router, script), run(reference, script)
         if got != expected:
             print(f"{name}\n  expected {expected}\n  got      {got}")
             wrong.append(name)

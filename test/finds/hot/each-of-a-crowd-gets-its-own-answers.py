@@ -8,8 +8,8 @@ from typing import Any
 
 import psycopg
 from crowd import SELL, STOCK
-from loans import until
 from rig import cluster, connect, verdict
+from turns import until
 
 CROWD, TAKEN_EVERY = 32, 5000
 SCHEMA = STOCK + f"""UPDATE stock SET qty = 1e9; CREATE DOMAIN amount AS int NOT NULL CHECK (VALUE > 0); CREATE SEQUENCE refs;

@@ -1,13 +1,13 @@
 #!/usr/bin/python3
-"""Whatever begins after a borrower was shown an order sees that order (P6): on either router, before and after a split, and when the coordinator is paused or killed."""
+"""Whatever begins after a checkout was shown an order sees that order (P6): on either router, before and after a split, and when the coordinator is paused or killed."""
 import random
 import threading
 import time
 from collections import Counter
 
 import psycopg
-from loans import SCHEMA, TAKE, loans, until
 from rig import answer, cluster, connect, verdict
+from turns import SCHEMA, TAKE, until
 
 # Each is true, or a duplicate, if the order before turn {0} shows.
 READERS = {
@@ -53,17 +53,17 @@ with cluster("shared,s1", nodes=3, routers=2) as c:
                 conn.execute("BEGIN")
                 turn = conn.execute(TAKE.format(1)).fetchall()[0][0]
                 wrong = stage != "moving" and misses(kind, random.choice(others), direct, turn)
+                missed[kind] += bool(wrong)
                 conn.execute(f"INSERT INTO sales VALUES (1, 1, {turn})")
                 conn.execute("COMMIT")
-            except psycopg.errors.SerializationFailure:  # what it was shown does not count
+            except psycopg.errors.SerializationFailure:
                 answer(conn, "ROLLBACK")
                 continue
             read[kind] += wrong is not None
-            missed[kind] += bool(wrong)
 
     def goes_on(each: int) -> None:
-        before, handed = read.copy(), loans(c, "true")
-        until(lambda: loans(c, "true") > handed + 12 * each and all(read[kind] > before[kind] + each for kind in READERS), "rows are not handed on")
+        before = read.copy()
+        until(lambda: all(read[kind] > before[kind] + each for kind in READERS), "the orders have stopped")
 
     shoppers = [threading.Thread(target=shop, args=[routers[n % 2]], daemon=True) for n in range(10)]
     for shopper in shoppers:
@@ -83,7 +83,4 @@ with cluster("shared,s1", nodes=3, routers=2) as c:
     done.set()
     for shopper in shoppers:
         shopper.join()
-    for store in ("shared", "s1"):
-        direct = connect(c.primary(store)["dsn"])
-        until(lambda: answer(direct, "SELECT 1 FROM cleave.marks WHERE decider ^@ '~'") == [], "a licence has outlasted its loans")
     verdict(not +missed, f"of {read.total()} readers, these missed an order: {dict(+missed)}")

@@ -6,8 +6,8 @@ import time
 
 import psycopg
 from crowd import deferred
-from loans import until
 from rig import cluster, connect, verdict
+from turns import until
 
 SCHEMA = """CREATE TABLE stock (id int PRIMARY KEY, sold int NOT NULL); INSERT INTO stock VALUES (1, 0);
     CREATE TABLE ledger (id bigserial PRIMARY KEY, sold int, buyer int, at timestamptz DEFAULT now());

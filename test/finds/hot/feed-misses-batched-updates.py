@@ -1,8 +1,8 @@
 #!/usr/bin/python3
 """A feed gets an event for each committed update, also of a hot row or of an order's own row, and if a direct client makes the publication in mid-sale."""
 from crowd import SELL, STOCK, commit_together, heat, run
-from loans import until
 from rig import cluster, connect, verdict
+from turns import until
 
 SCHEMA = STOCK + """CREATE TABLE orders (id int PRIMARY KEY, state text); CREATE TABLE line (id int PRIMARY KEY, o int REFERENCES orders);
     CREATE TABLE bins (id int PRIMARY KEY, qty int) PARTITION BY LIST (id);

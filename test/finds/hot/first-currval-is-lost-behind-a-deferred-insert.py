@@ -1,8 +1,8 @@
 #!/usr/bin/python3
 """A user's first currval finds what its transaction has really drawn, although a deferred insert has drawn from another sequence since."""
 from crowd import SELL, STOCK, deferred, heat
-from loans import until
 from rig import answer, cluster, connect, verdict
+from turns import until
 
 
 def defers() -> bool:

@@ -1,8 +1,8 @@
 #!/usr/bin/python3
 """A user's first currval or lastval gives the id of an insert that had no RETURNING and followed a deferred update. It never gives an older one."""
 from crowd import SELL, STOCK, deferred, heat, run
-from loans import until
 from rig import answer, cluster, connect, plain, verdict
+from turns import until
 
 SCHEMA = STOCK + "CREATE TABLE bills (id serial PRIMARY KEY, n int UNIQUE); CREATE TABLE lines (id serial); INSERT INTO bills (n) VALUES (0)"
 RESET = "DELETE FROM bills WHERE n IS NULL; SELECT setval('bills_id_seq', 100), setval('lines_id_seq', 200)"

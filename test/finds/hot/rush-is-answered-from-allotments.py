@@ -5,8 +5,8 @@ import threading
 import urllib.request
 
 from crowd import Client
-from loans import until
 from rig import answer, cluster, connect, verdict
+from turns import until
 
 SCHEMA = """CREATE TABLE stock (id int PRIMARY KEY, sold int DEFAULT 0, most int DEFAULT 1e9, at timestamptz, repeats int DEFAULT 0);
 INSERT INTO stock VALUES (1); CREATE TABLE orders (at timestamptz DEFAULT now())"""

@@ -5,8 +5,8 @@ import urllib.request
 from concurrent.futures import ThreadPoolExecutor
 
 from crowd import heat, run
-from loans import until
 from rig import cluster, connect, verdict
+from turns import until
 
 SCHEMA = """CREATE TABLE stock (id int PRIMARY KEY, sold int DEFAULT 0, who int, note text, at timestamptz); INSERT INTO stock SELECT generate_series(0, 25);
 CREATE TABLE sales (who int, at timestamptz DEFAULT now());

@@ -9,7 +9,7 @@ const longestStatement = 160;
 const rough = new Intl.NumberFormat("en", { maximumSignificantDigits: 2 });
 
 /** @type {Record<string, string>} */
-const wayTones = { batched: "good", late: "warn", lent: "warn", last: "warn", holder: "bad" };
+const wayTones = { batched: "good", late: "warn", last: "warn", holder: "bad" };
 
 /** @type {(standings: Standing[]) => void} */
 export function drawHot(standings) {
