@@ -13,7 +13,7 @@ and keeps the standbys patient until a quorum has its last record. It serves onl
 for its promotion, as a restarting store of one does. It first takes a restartpoint, because PostgreSQL panics if a file that it must flush is missing.
 Whatever goes wrong, the tables are all kept or all emptied.
 
-A backend that ignores the shutdown holds the store up for 30 s at most, as it would one PostgreSQL. To cut that short would lose the rows.
+A backend that ignores the shutdown holds the store up, as it would one PostgreSQL. To cut that short would lose the rows.
 If the standbys lack the last record, they used to elect one of their own after 30 s, which emptied the tables. Now no vote is cast without a node that is handing over.
 If its log is the longest it wins, serves again, and retries. To send the winner the log's end with the files would save that round, but needs a second way to copy the log.
 

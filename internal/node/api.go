@@ -54,6 +54,8 @@ type peerReport struct {
 	Members  []string        `json:"members"`
 	Election election.Report `json:"election"`
 	Offer    uint32          `json:"offer,omitempty"` // see supervisor.offer
+
+	heardAt time.Time
 }
 
 func members(sc config.Store) []string {
@@ -122,7 +124,7 @@ func (s *supervisor) report() peerReport {
 	case r.Role == Joining && s.agent.trouble != nil:
 		r.Detail = s.agent.trouble.Error()
 	}
-	return peerReport{r, members(s.store), e, s.offer(e)}
+	return peerReport{r, members(s.store), e, s.offer(e), time.Time{}}
 }
 
 // handOver stops the primary cleanly, so that its standbys have equal logs and the named one wins the next election.

@@ -22,31 +22,26 @@ import (
 // voters wait for that node. If no other has its last record, it wins itself, keeps them, and tries again.
 
 const (
-	restLimit    = 30 * time.Second // for that shutdown
 	sendLimit    = time.Second      // for the shutdown's record to reach a majority
-	carryLimit   = time.Minute      // for the election and the copy
 	carrySilence = 3 * time.Second  // of the node that is copied from
-	winnerLimit  = 10 * time.Second // for an election to have a winner
-	retryLimit   = time.Minute      // after which it stops, although no other node can take them
+	winnerLimit  = 10 * time.Second // for an election to have a winner that is heard from
+	resumeLimit  = 30 * time.Second // for the standbys to follow again
 )
 
-// hasUnlogged says whether this node, as the primary, has such tables and standbys that could replace it.
+// hasUnlogged says whether this node, as the primary, may have such tables.
 func (s *supervisor) hasUnlogged(ctx context.Context) bool {
-	if len(s.store.Nodes) == 1 {
-		return false
-	}
 	ctx, cancel := context.WithTimeout(ctx, prepareLimit)
 	defer cancel()
 	names, err := postgres.Unlogged(ctx, s.cluster, s.store.Nodes[s.self])
 	if err != nil {
 		slog.Warn("cannot tell whether there are unlogged tables to hand over", "error", err)
 	}
-	return len(names) > 0
+	return len(names) > 0 || err != nil
 }
 
 // handOverUnlogged stops the primary, and returns once another has been promoted, or none is in sight.
 func (s *supervisor) handOverUnlogged(ctx context.Context, p *postgres.Process) {
-	for began := time.Now(); p != nil; p = s.resume(ctx) {
+	for ; p != nil; p = s.resume(ctx) {
 		term := p.State().Position.Timeline
 		slog.Info("handing over the unlogged tables")
 		if err := s.agent.server.NoteOffer(term); err != nil {
@@ -55,7 +50,7 @@ func (s *supervisor) handOverUnlogged(ctx context.Context, p *postgres.Process) 
 		s.checkpointStandbys(ctx)
 		s.agent.leaving.Store(term)
 		s.rest(ctx, p)
-		if won := s.awaitWinner(ctx, term); !won || time.Since(began) > retryLimit {
+		if !s.awaitWinner(ctx, term) {
 			return
 		}
 	}
@@ -63,8 +58,6 @@ func (s *supervisor) handOverUnlogged(ctx context.Context, p *postgres.Process) 
 
 // awaitWinner says whether this node has won the election after its term. It returns once any other winner has been promoted.
 func (s *supervisor) awaitWinner(ctx context.Context, term uint32) (won bool) {
-	ctx, cancel := context.WithTimeout(ctx, carryLimit)
-	defer cancel()
 	for hoped := time.Now(); time.Since(hoped) < winnerLimit && sleep.For(ctx, timing.StepEvery); {
 		peers, own := s.peers(), s.report().Election
 		if len(peers) < len(s.store.Nodes)/2 {
@@ -75,8 +68,8 @@ func (s *supervisor) awaitWinner(ctx context.Context, term uint32) (won bool) {
 		for _, r := range peers {
 			if e := r.Election; e.Term > term && e.Ready {
 				return false
-			} else if e.Term >= own.Term && e.Leading {
-				hoped = time.Now()
+			} else if e.Term >= own.Term && e.Leading && r.heardAt.After(hoped) {
+				hoped = r.heardAt
 			}
 		}
 	}
@@ -87,7 +80,7 @@ func (s *supervisor) awaitWinner(ctx context.Context, term uint32) (won bool) {
 func (s *supervisor) resume(ctx context.Context) *postgres.Process {
 	slog.Warn("no other node has the end of the log, so this one serves again before it hands over the unlogged tables")
 	s.agent.leaving.Store(0)
-	ctx, cancel := context.WithTimeout(ctx, restLimit)
+	ctx, cancel := context.WithTimeout(ctx, resumeLimit)
 	defer cancel()
 	for sleep.For(ctx, timing.StepEvery) && s.report().Election.Leading && len(s.peers()) >= len(s.store.Nodes)/2 {
 		if p := s.agent.running(); p != nil && p.State().Committed {
@@ -116,7 +109,7 @@ func (s *supervisor) checkpointStandbys(ctx context.Context) {
 // rest shuts the primary down, and ends its term. PostgreSQL would wait for every standby to get its last record, and this waits
 // for a quorum, or a moment.
 func (s *supervisor) rest(ctx context.Context, p *postgres.Process) {
-	ctx, cancel := context.WithTimeout(ctx, restLimit)
+	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	go p.Stop(ctx)
 	for sending := time.Duration(0); sending < sendLimit && ctx.Err() == nil && sleep.For(p.Context(), timing.ResignLimit); {
@@ -170,8 +163,6 @@ func (s *supervisor) fetchUnlogged(ctx context.Context, p *postgres.Process, end
 		return
 	}
 	from := s.store.Nodes[slices.Index(members(s.store), peers[i].Name)]
-	ctx, cancel := context.WithTimeout(ctx, carryLimit)
-	defer cancel()
 	err := p.AdoptUnlogged(ctx, end, func() (io.ReadCloser, error) {
 		return s.client.stream(ctx, from, unloggedPath+"?end="+url.QueryEscape(end.String()), carrySilence)
 	})

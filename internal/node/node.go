@@ -185,7 +185,7 @@ func (s *supervisor) ask(ctx context.Context, peer int, hurry <-chan struct{}) {
 		s.mu.Lock()
 		if err == nil {
 			s.election.Hear(peer, report.Election, asked, s.clock())
-			s.heard[peer] = report
+			s.heard[peer], report.heardAt = report, time.Now()
 		} else if errors.Is(err, syscall.ECONNREFUSED) {
 			s.election.Refused(peer)
 			s.heard[peer] = nil
@@ -228,7 +228,12 @@ func (s *supervisor) prepareToStop(ctx context.Context) {
 	if err := p.Checkpoint(limited); err != nil {
 		slog.Warn("no checkpoint before the shutdown", "error", err)
 	}
-	if p == s.agent.running() && s.hasUnlogged(ctx) {
+	switch {
+	case !s.hasUnlogged(ctx) || p != s.agent.running():
+	case len(s.store.Nodes) == 1:
+		s.agent.leaving.Store(p.State().Position.Timeline) // so that it is not promoted again
+		p.Stop(ctx)
+	default:
 		s.handOverUnlogged(ctx, p)
 	}
 }

@@ -113,6 +113,29 @@ func TestUnloggedRowsOutliveTheirPrimary(t *testing.T) {
 	addAndFind(g.healthy())
 }
 
+// The shutdown takes longer than any of the supervisor's timers.
+func TestUnloggedRowsSurviveASlowShutdown(t *testing.T) {
+	t.Parallel()
+	for _, size := range []int{1, 3} {
+		t.Run(fmt.Sprint(size), func(t *testing.T) {
+			t.Parallel()
+			g := newGroup(t, size, nil)
+			g.start(g.all()...)
+			primary := g.healthy()
+			conn := pgtest.Connect(t, store.NodeURL(g.cluster, g.nodes[primary].Postgres))
+			_, err := conn.Exec(t.Context(), `CREATE UNLOGGED TABLE scratch AS SELECT 1`)
+			require.NoError(t, err)
+			later := send(syscall.SIGSTOP, []int{int(conn.PgConn().PID())})
+			defer time.AfterFunc(35*time.Second, func() { later(syscall.SIGCONT) }).Stop()
+			require.NoError(t, g.end(primary, syscall.SIGTERM))
+			g.start(primary)
+			tag, err := pgtest.Connect(t, store.NodeURL(g.cluster, g.nodes[g.healthy()].Postgres)).Exec(t.Context(), `TABLE scratch`)
+			require.NoError(t, err)
+			require.EqualValues(t, 1, tag.RowsAffected())
+		})
+	}
+}
+
 // stopWhileUnheard stops a primary whose standbys get no log just then, and returns the next.
 func stopWhileUnheard(g *group, primary int) int {
 	var receivers []int

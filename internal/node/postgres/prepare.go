@@ -17,8 +17,10 @@ func (s *Server) prepareStart(c control, timeline uint32, upstream *Upstream) er
 		s.log.DropAfter(timeline),
 		s.prepareTimelines(timeline, timeline+1),
 		s.dropLaterPrepared(c, timeline),
-		// Slots left from a term as the primary would retain the log.
-		removeMatching(filepath.Join(s.data, "pg_replslot"), func(name string) bool { return strings.HasPrefix(name, slotPrefix) }),
+		// Slots left from a term as the primary would retain the log. A logical one would skip events, since no other primary has kept the catalog's old rows for it.
+		removeMatching(filepath.Join(s.data, "pg_replslot"), func(name string) bool {
+			return strings.HasPrefix(name, slotPrefix) || upstream != nil && name != keeper && s.isLogicalSlot(name)
+		}),
 		os.RemoveAll(s.path("spared")),
 		s.writeAccess(false),
 		s.streamFrom(upstream),

@@ -270,9 +270,15 @@ func (p *Process) Checkpoint(ctx context.Context) error {
 func (p *Process) Stop(ctx context.Context) {
 	p.signal(syscall.SIGINT)
 	p.stopping.Store(true)
-	select {
-	case <-p.exited.Done():
-	case <-ctx.Done():
+	for {
+		p.endReaders()
+		select {
+		case <-p.exited.Done():
+			return
+		case <-ctx.Done():
+			return
+		case <-time.After(timing.ResignLimit):
+		}
 	}
 }
 

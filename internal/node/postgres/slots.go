@@ -109,7 +109,7 @@ func advanceKeeper(ctx context.Context, conn *pgx.Conn, to string) (err error) {
 func (p *Process) FollowSlots(ctx context.Context, upstream *Upstream) {
 	var advanced time.Time
 	p.tendSlots(ctx, func(conn *pgx.Conn) error {
-		// Those from its own time as the primary are out of date, and would keep the log.
+		// From version 16 a client can make one here, whose name a promotion may need.
 		_, err := conn.Exec(ctx, `SELECT pg_drop_replication_slot(slot_name) FROM pg_replication_slots
 			WHERE database = current_database() AND slot_name <> $1 AND NOT active AND pg_is_in_recovery()`, keeper)
 		var start string
@@ -137,6 +137,13 @@ func (p *Process) FollowSlots(ctx context.Context, upstream *Upstream) {
 		}
 		return err
 	})
+}
+
+// isLogicalSlot looks for a database's OID in a slot's file, after its header and its name.
+func (s *Server) isLogicalSlot(name string) bool {
+	const database = 16 + 64
+	state, _ := os.ReadFile(filepath.Join(s.data, "pg_replslot", name, "state"))
+	return len(state) >= database+4 && [4]byte(state[database:]) != [4]byte{}
 }
 
 // KeepsSlots says whether this standby could make the logical slots if it were promoted.

@@ -7,6 +7,8 @@ import (
 	"regexp"
 	"strconv"
 	"syscall"
+
+	"cleave/internal/base/config"
 )
 
 // The titles of PostgreSQL's processes, after the node's name.
@@ -15,13 +17,8 @@ var (
 	changesNoTable = regexp.MustCompile(`^(walsender|archiver|logger|io worker)\b`)
 )
 
-// PassStuckBackends has a primary that is shutting down write its last checkpoint, if its only backends are waiting for standbys.
-//
-// A backend drops its temporary tables as it ends. No signal ends that commit's wait, and the postmaster asks for the checkpoint
-// only when every backend has gone. They write nothing more, so the checkpointer is asked directly. The postmaster then ends
-// them as in a crash, and no waiting commit is ever shown or acknowledged.
-func (p *Process) PassStuckBackends() {
-	var checkpointer, stuck int
+// titles yields those of the postmaster's children.
+func (p *Process) titles(yield func(pid int, title []byte) bool) {
 	processes, _ := os.ReadDir("/proc")
 	for _, entry := range processes {
 		pid, err := strconv.Atoi(entry.Name())
@@ -29,7 +26,30 @@ func (p *Process) PassStuckBackends() {
 			continue
 		}
 		title, _ := os.ReadFile("/proc/" + entry.Name() + "/cmdline")
-		switch title = bytes.TrimPrefix(title, []byte("postgres: "+p.server.node.Name+": ")); {
+		if !yield(pid, bytes.TrimPrefix(title, []byte("postgres: "+p.server.node.Name+": "))) {
+			return
+		}
+	}
+}
+
+// endReaders ends the replication connections of all but the nodes. A shutdown would wait until each logical reader had confirmed the whole log.
+func (p *Process) endReaders() {
+	for pid, title := range p.titles {
+		if user, ok := bytes.CutPrefix(title, []byte("walsender ")); ok && !bytes.HasPrefix(user, []byte(config.SystemUser+" ")) {
+			_ = syscall.Kill(pid, syscall.SIGTERM)
+		}
+	}
+}
+
+// PassStuckBackends has a primary that is shutting down write its last checkpoint, if its only backends are waiting for standbys.
+//
+// A backend drops its temporary tables as it ends. No signal ends that commit's wait, and the postmaster asks for the checkpoint
+// only when every backend has gone. They write nothing more, so the checkpointer is asked directly. The postmaster then ends
+// them as in a crash, and no waiting commit is ever shown or acknowledged.
+func (p *Process) PassStuckBackends() {
+	var checkpointer, stuck int
+	for pid, title := range p.titles {
+		switch {
 		case bytes.HasPrefix(title, []byte("checkpointer")):
 			checkpointer = pid
 		case awaitsStandbys.Match(title):
