@@ -21,6 +21,24 @@ So the publication is there beforehand, and the take-over notes a position to wh
 
 The old owner drops the tables from its publications when it retires its copy. That is after the stall, and the relay cannot write there before.
 
+## What changes while a flip waits
+
+A flip can wait for minutes, so the mover readies the feeds before each attempt. A numbered turn, which both stores check, keeps a paused mover or a late `--forget` from undoing that.
+
+| Option | Verdict |
+| --- | --- |
+| Compare the slots behind the fence, as the publications are | A slot can be made at any time, under no lock, and a reader that reconnects would make flips back off. |
+| **One hidden slot, and the readers listed when the old owner stops publishing** | Chosen. A later slot is a subscription to a publication that no longer has the tables. |
+| Have every publication take only inserts until the take-over | It needs no guess at which tables PostgreSQL refuses deletes on. But a direct client can write before the take-over commits, and would lose updates. |
+| **Do that only for tables that cannot be updated** | Chosen. |
+
+A repeated `flip --carry-feeds` used to ready the feeds again in mid-flip, and could fail for that. Now it only waits.
+The [feed that never caught up](outside-record.md) left no logs, and was not reproduced. One cause would fit: that run dropped its old slot past the routers, a failover within a second brings such a slot back, and the next flip waits for its reader.
+PostgreSQL's own synchronized slots return in the same way. The run now drops it through a router, which had made a drop durable only in the simple protocol.
+
+N6 has two halves. A failover loses a slot that is read directly, with an error, as on one PostgreSQL. And a reader that does not add its new slot gets no more of the group, as after `ALTER PUBLICATION ... DROP TABLE` there:
+the operator has asked for that by `--carry-feeds`, and the events wait in the new slot. An error for that reader would also end the feed of the tables that stay.
+
 ## Failovers
 
 A failover lost the store's slots, so every reader had to copy its tables afresh. Two things are needed: a slot on whichever standby wins, and a reader that is not ahead of it.

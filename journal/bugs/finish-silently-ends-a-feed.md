@@ -5,4 +5,3 @@
 - **Cause:** Only a flip looked for feeds.
 - **Fix:** `finish` and `abort` refuse unless forced, and a router publishes nothing that the first store does not own. Reading for other ways to leave a store found two more, which are refused: DDL that gives a published table to another store's group, and a move into a store that publishes the table, whose subscribers would get the backfill as new rows.
 - **Test:** `test/finds/moves/feed-loses-events-after-reverse.py`
-- **Left:** If the other store is down, both commands go ahead, as they must. `cleave status` then warns of a publication that lists the table.

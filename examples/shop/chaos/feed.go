@@ -27,6 +27,7 @@ const (
 type feed struct {
 	*harness
 	slot, dsn string // and the store that has it
+	store     string
 	stop      func()
 
 	mu    sync.Mutex
@@ -61,9 +62,11 @@ func (f *feed) follow(ctx context.Context, store string) error {
 			_ = f.read(reading, routers[try%len(routers)]+"&replication=database&options=--cleave.store%3D"+store, slot) // the judge finds what is missed
 		}
 	})
-	oldSlot, oldDSN := f.slot, f.dsn
-	f.slot, f.dsn, f.stop = slot, dsn, func() { cancel(); reader.Wait() }
+	oldSlot, oldStore, try := f.slot, f.store, 0
+	f.slot, f.dsn, f.store, f.stop = slot, dsn, store, func() { cancel(); reader.Wait() }
 	return await(ctx, "slot "+oldSlot+" cannot be dropped", func() bool {
+		try++
+		oldDSN := routers[try%len(routers)] + "&options=--cleave.store%3D" + oldStore // past the routers, a failover can undo the drop
 		return oldSlot == "" || ask(ctx, oldDSN, "SELECT count(pg_drop_replication_slot(slot_name)) FROM pg_replication_slots WHERE slot_name = '"+oldSlot+"'", nil) == nil
 	})
 }

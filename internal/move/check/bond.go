@@ -17,7 +17,7 @@ type bond struct {
 }
 
 // firstStore stands in a bond for what never leaves the first store.
-var firstStore = &catalog.Relation{Qualified: "an advisory lock, temporary table or large object"}
+var firstStore = &catalog.Relation{Qualified: "an advisory lock, temporary table, logical message or large object"}
 
 func (m *move) checkBonds() {
 	for _, b := range m.bonds() {

@@ -1,188 +1,240 @@
 // Package feed carries publications over a flip, with no pause of the writers.
 //
-// Only an owner's log has each change as it was made, so a reader must go on in the new owner. Before the flip, that gets a copy of
-// each publication, and a slot for each reader under a name that none knows. The take-over notes where in its log the group's own
-// changes begin. The old owner stops publishing the tables before the relay writes to them. Once a reader has confirmed all
-// that the old owner published, its new slot is moved to that beginning and given its name. So no reader can get ahead of itself.
+// Only an owner's log has each change as it was made, so a reader must go on in the new owner. Before each attempt at the flip, that gets
+// a copy of each publication, and a slot under a name that no reader knows. The attempt backs off if the publications behind its fence
+// are not those. The take-over notes where in its log the group's own changes begin. The old owner stops publishing the tables before the
+// relay writes to them, and lists its slots at that moment. Once a reader has confirmed all that the old owner published, it gets a copy
+// of the new slot, moved to that beginning. So no reader can get ahead of itself.
 package feed
 
 import (
 	"context"
+	"encoding/json"
+	"errors"
 	"fmt"
-	"regexp"
-	"slices"
-	"strings"
 
 	"github.com/jackc/pgx/v5"
+	"github.com/jackc/pgx/v5/pgxpool"
 
+	"cleave/internal/pg/sqlstate"
 	"cleave/internal/store"
 	"cleave/internal/store/fence"
-	"cleave/internal/store/group"
 )
 
-// publication is what one publishes of a group.
-type publication struct {
-	Name       string
-	Definition string // all that follows its name in CREATE PUBLICATION
-	Owner      string // quoted
-	Relations  []uint32
-	Schemas    []string // of which it takes every table
+func refusal(format string, args ...any) error { return &RefusalError{fmt.Sprintf(format, args...)} }
+
+// RefusalError says why feeds cannot be carried until someone acts.
+type RefusalError struct{ reason string }
+
+func (e *RefusalError) Error() string { return e.reason }
+
+var errOvertaken = errors.New("the group's publications or slots have changed")
+
+// Turn is the right to ready a group's feeds for its next flip. Each voids the one before, whose holder may only be paused.
+type Turn struct {
+	group  int
+	owner  string
+	source *pgxpool.Pool
+	rank   []int64 // the group's epoch, and the owner's count of turns
+	digest string
 }
 
-const publicationsSQL = `
-	SELECT pubname, format('FOR TABLE %s WITH (publish = %L, publish_via_partition_root = %L%s)',
-		string_agg(concat('ONLY ', relation,
-			(SELECT ' (' || string_agg(quote_ident(attname), ', ') || ')' FROM pg_attribute WHERE attrelid = relation AND attnum = ANY (prattrs)),
-			' WHERE (' || pg_get_expr(prqual, prrelid) || ')'), ', '),
-		concat_ws(',', CASE WHEN pubinsert THEN 'insert' END, CASE WHEN pubupdate THEN 'update' END, CASE WHEN pubdelete THEN 'delete' END,
-			CASE WHEN pubtruncate THEN 'truncate' END), pubviaroot::text,
-		CASE WHEN to_jsonb(p) ->> 'pubgencols' = 's' THEN ', publish_generated_columns = stored' END),
-		pubowner::regrole::text, array_agg(prrelid), ARRAY(SELECT nspname::text FROM cleave.listed_schemas JOIN pg_namespace n ON n.oid = schema WHERE publication = p.oid)
-	FROM pg_publication p JOIN pg_publication_rel ON prpubid = p.oid JOIN cleave.placements ON relation = prrelid WHERE group_id = $1 GROUP BY p.oid, p`
-
-// slot is one of the owner's. Only while it is being read does anything show which publications it is for.
-type slot struct{ Name, Command string }
-
-const slotsSQL = `SELECT slot_name, CASE WHEN query ~ '^START_REPLICATION.*\)\s*$' THEN query ELSE '' END
-	FROM pg_replication_slots LEFT JOIN pg_stat_activity ON pid = active_pid WHERE database = current_database() AND plugin = 'pgoutput' AND NOT slot_name ^@ 'cleave_'`
-
-func (s slot) mayRead(p publication) bool {
-	_, names, found := strings.Cut(s.Command, "publication_names")
-	return !found || strings.ContainsAny(p.Name, `'"`) || regexp.MustCompile(`(?i)['", ]`+regexp.QuoteMeta(p.Name)+`['", ]`).MatchString(names)
-}
-
-var carried = regexp.MustCompile(`_g\d+e\d+$`)
-
-// successor names a publication or a slot in the next owner.
-func successor(name, suffix string) (string, error) {
-	const longest = 63
-	if next := carried.ReplaceAllString(name, "") + suffix; len(next) <= longest {
-		return next, nil
+// Begin takes a turn in a group's owner. No flip passes its fence until the turn has ended.
+func Begin(ctx context.Context, owner *store.Store, group int) (t *Turn, err error) {
+	t = &Turn{group: group, owner: owner.Name}
+	if t.source, err = owner.Pool(ctx); err != nil {
+		return nil, err
 	}
-	return "", fmt.Errorf("the name %s is too long to take the ending %s", name, suffix)
+	err = t.source.QueryRow(ctx, `SELECT cleave.take_feed_turn($1), cleave.feeds_digest($1)`, group).Scan(&t.rank, &t.digest)
+	if err != nil || t.rank == nil {
+		return nil, orElse(err, "the group is flipping")
+	}
+	return t, nil
 }
 
-// Prepare readies the next flip of a group. It may be repeated, and does nothing if the group is in that store.
-func Prepare(ctx context.Context, stores *store.Set, name, to string) error {
-	g, place, err := locate(ctx, stores, name)
-	if err != nil || place.Peer != to {
-		return err
-	}
-	source, err := withSlots(ctx, place.Store)
+// End lets a flip go ahead, for as long as the feeds are as the turn found them.
+func (t *Turn) End(ctx context.Context) error {
+	_, err := t.source.Exec(ctx, `UPDATE cleave.feed_turns SET digest = $3 WHERE group_id = $1 AND turn = $2`, t.group, t.rank[1], t.digest)
+	return err
+}
+
+// Confirm fails unless the owner's feeds are as the last turn found them. Behind the fence, its publications stay so.
+func Confirm(ctx context.Context, owner *store.Store, group int) error {
+	db, err := owner.Pool(ctx)
 	if err != nil {
 		return err
 	}
-	if waiting, err := arriving(ctx, source, g.ID); err != nil || len(waiting) > 0 {
-		return orElse(err, "the feeds of its last flip are still waiting; run `cleave feeds %s`", name)
+	var same bool
+	if err = db.QueryRow(ctx, `SELECT cleave.feeds_are_ready($1)`, group).Scan(&same); err == nil && !same {
+		return errOvertaken
 	}
-	err = fence.Gently(ctx, source, "list the tables of published schemas", func(tx pgx.Tx) error {
-		_, err := tx.Exec(ctx, `SELECT cleave.list_schemas_of($1)`, g.ID)
+	return err
+}
+
+// Carry gives the follower the group's publications.
+func (t *Turn) Carry(ctx context.Context, to *store.Store, name string) error {
+	var waiting bool
+	var slots []string
+	err := t.source.QueryRow(ctx, `SELECT $1 IN (SELECT group_id FROM cleave.held_feeds), ARRAY(SELECT slot::text FROM cleave.feed_readers)`, t.group).Scan(&waiting, &slots)
+	if err != nil {
+		return err
+	} else if waiting {
+		return refusal("the feeds of its last flip are still waiting; run `cleave feeds %s`", name)
+	}
+	var publications []publication
+	err = fence.Gently(ctx, t.source, "list the tables of published schemas", func(tx pgx.Tx) (err error) {
+		publications, err = t.list(ctx, tx)
 		return err
 	})
 	if err != nil {
 		return err
 	}
-	rows, _ := source.Query(ctx, publicationsSQL, g.ID)
-	publications, err := pgx.CollectRows(rows, pgx.RowToStructByPos[publication])
-	if err != nil || len(publications) == 0 {
-		return err
+	if len(publications) == 0 {
+		return t.Forget(ctx, to)
 	}
-	rows, _ = source.Query(ctx, slotsSQL)
-	slots, err := pgx.CollectRows(rows, pgx.RowToStructByPos[slot])
-	if err != nil {
-		return err
+	for _, slot := range slots {
+		if firstCopy.MatchString(slot) {
+			return refusal("a subscriber is making its first copy, by slot %s; ask again when that slot has gone", slot)
+		}
 	}
-	target, err := poolOf(ctx, stores, to)
-	if err != nil {
-		return err
-	}
-	err = pgx.BeginFunc(ctx, target, func(tx pgx.Tx) error { return publish(ctx, tx, g.ID, place.Store.Name, publications, slots) })
-	if err == nil { // a slot cannot be made in a transaction that has written
-		_, err = target.Exec(ctx, `SELECT pg_create_logical_replication_slot(`+hiddenSlot+`, 'pgoutput') FROM cleave.arriving_feeds
-			WHERE group_id = $1 AND `+hiddenSlot+` NOT IN (SELECT slot_name FROM pg_replication_slots)`, g.ID)
+	target, err := withSlots(ctx, to)
+	if err == nil {
+		err = t.replace(ctx, target, publications, slots)
 	}
 	if err == nil {
-		_, err = poolOf(ctx, stores, to)
+		err = t.makeSlot(ctx, target)
+	}
+	if err == nil {
+		_, err = withSlots(ctx, to)
 	}
 	if err != nil {
-		return fmt.Errorf("store %s cannot take the feeds: %w", to, err)
-	}
-	for _, p := range publications {
-		if _, err := source.Exec(ctx, `INSERT INTO cleave.leaving_feeds SELECT $1, $2, unnest($3::oid[]) ON CONFLICT DO NOTHING`, g.ID, p.Name, p.Relations); err != nil {
-			return err
-		}
+		return fmt.Errorf("store %s cannot take the feeds: %w", to.Name, err)
 	}
 	return nil
 }
 
-func publish(ctx context.Context, tx pgx.Tx, id int, source string, publications []publication, slots []slot) error {
-	var suffix, level string
-	err := tx.QueryRow(ctx, `SELECT format('_g%se%s', group_id, epoch + 1), current_setting('wal_level') FROM cleave.authority WHERE group_id = $1 AND state = 'follower'`, id).
-		Scan(&suffix, &level)
-	if err != nil || level != "logical" {
-		return orElse(err, "it needs wal_level = logical")
+// list returns what the owner publishes of the group, and has that end at the flip.
+func (t *Turn) list(ctx context.Context, tx pgx.Tx) ([]publication, error) {
+	if tag, err := tx.Exec(ctx, `SELECT cleave.list_schemas_of($1) FROM cleave.feed_turns WHERE group_id = $1 AND turn = $2 FOR SHARE`, t.group, t.rank[1]); err != nil {
+		return nil, err
+	} else if tag.RowsAffected() == 0 {
+		return nil, errOvertaken
 	}
-	var batch pgx.Batch
-	const ownDDL = `SELECT cleave.run_own_ddl($1)`
-	batch.Queue(ownDDL, fmt.Sprintf(`CREATE SEQUENCE IF NOT EXISTS cleave.feed_start_%d`, id))
-	reads := map[string][]string{}
+	if err := tx.QueryRow(ctx, `SELECT cleave.feeds_digest($1)`, t.group).Scan(&t.digest); err != nil {
+		return nil, err
+	}
+	rows, _ := tx.Query(ctx, publicationsSQL, t.group)
+	publications, err := pgx.CollectRows(rows, pgx.RowToStructByPos[publication])
 	for _, p := range publications {
-		next, err := successor(p.Name, suffix)
-		if err != nil {
-			return err
-		}
-		batch.Queue(ownDDL, fmt.Sprintf(`DROP PUBLICATION IF EXISTS %s; CREATE PUBLICATION %[1]s %s; ALTER PUBLICATION %[1]s OWNER TO %[3]s`,
-			pgx.Identifier{next}.Sanitize(), p.Definition, p.Owner))
-		batch.Queue(`INSERT INTO cleave.listed_schemas SELECT p.oid, n.oid, $3, '{}',
-				ARRAY(SELECT prrelid FROM pg_publication_rel JOIN pg_class c ON c.oid = prrelid WHERE prpubid = p.oid AND relnamespace = n.oid)
-			FROM pg_publication p, pg_namespace n WHERE pubname = $1 AND nspname = ANY ($2)`, next, p.Schemas, id)
-		for _, s := range slices.DeleteFunc(slices.Clone(slots), func(s slot) bool { return !s.mayRead(p) }) {
-			reads[s.Name] = append(reads[s.Name], next)
+		if err == nil {
+			_, err = tx.Exec(ctx, `INSERT INTO cleave.leaving_feeds SELECT $1, $2, unnest($3::oid[])`, t.group, p.Name, p.Relations)
 		}
 	}
-	for name, list := range reads {
-		next, err := successor(name, suffix)
-		if err != nil {
-			return err
-		}
-		batch.Queue(`INSERT INTO cleave.arriving_feeds VALUES ($1, $2, $3, $4, $5) ON CONFLICT (slot) DO UPDATE SET publications = $3`, next, id, list, source, name)
-	}
-	return tx.SendBatch(ctx, &batch).Close()
+	return publications, err
 }
 
-// Forget undoes a Prepare that no flip has followed.
+// Forget takes from a follower what an earlier turn gave it.
+func (t *Turn) Forget(ctx context.Context, follower *store.Store) error {
+	grant, err := follower.AwaitBriefly(ctx)
+	if err != nil {
+		return err
+	}
+	return t.replace(ctx, grant.Pool, nil, nil)
+}
+
+// replace leaves a follower with copies of these publications. A slot must be younger than its publications, so if they change it goes too.
+func (t *Turn) replace(ctx context.Context, target *pgxpool.Pool, publications []publication, slots []string) error {
+	plan, err := json.Marshal(map[string]any{t.owner: publications})
+	if err != nil {
+		return err
+	}
+	var batch pgx.Batch // one transaction, in which a paused caller holds no lock
+	batch.Queue(`SELECT cleave.admit_feed_turn($1, $2)`, t.group, t.rank)
+	var same bool
+	var suffix, level string
+	err = target.QueryRow(ctx, `SELECT EXISTS (SELECT FROM cleave.feed_carries WHERE group_id = $1 AND plan = $2),
+		format('_g%se%s', $1::int, cleave.next_feed_number($1, $2 || $3)), current_setting('wal_level')`, t.group, string(plan), fmt.Sprintf("%q", slots)).Scan(&same, &suffix, &level)
+	switch {
+	case err != nil:
+		return err
+	case len(publications) > 0 && level != "logical":
+		return refusal("it needs wal_level = logical")
+	case !same:
+		batch.Queue(`SELECT cleave.discard_feeds($1)`, t.group)
+	}
+	if len(publications) > 0 && !same {
+		batch.Queue(`UPDATE cleave.feed_carries SET (plan, source, suffix) = ($2, $3, $4) WHERE group_id = $1`, t.group, string(plan), t.owner, suffix)
+		err = t.publish(&batch, publications, suffix)
+	}
+	for _, slot := range slots {
+		if err == nil {
+			_, err = successor(slot, suffix)
+		}
+	}
+	if err != nil {
+		return err
+	}
+	batch.Queue(`SELECT EXISTS (SELECT FROM cleave.feed_carries WHERE group_id = $1 AND plan = $2)`, t.group, string(plan)).
+		QueryRow(func(row pgx.Row) error { return row.Scan(&same) })
+	if err = target.SendBatch(ctx, &batch).Close(); err == nil && len(publications) > 0 && !same {
+		return errOvertaken // an earlier turn came between
+	}
+	return err
+}
+
+func (t *Turn) publish(batch *pgx.Batch, publications []publication, suffix string) error {
+	const ownDDL = `SELECT cleave.hush_capture(true), cleave.run_own_ddl($1), cleave.hush_capture(false)`
+	batch.Queue(`SELECT cleave.run_own_ddl($1)`, fmt.Sprintf(`CREATE SEQUENCE cleave.feed_start_%d`, t.group))
+	taken := map[string]bool{}
+	for _, p := range publications {
+		next, err := successor(p.Name, suffix)
+		for n := 2; err == nil && taken[next]; n++ {
+			next, err = successor(p.Name, fmt.Sprint("_", n, suffix))
+		}
+		if err != nil {
+			return err
+		}
+		taken[next] = true
+		making, opening := p.ddl(next)
+		batch.Queue(ownDDL, making)
+		batch.Queue(`INSERT INTO cleave.arriving_publications VALUES ($1, $2, $3, $4)`, next, t.group, p.Name, opening)
+		batch.Queue(`INSERT INTO cleave.listed_schemas SELECT p.oid, n.oid, $3, '{}',
+				ARRAY(SELECT prrelid FROM pg_publication_rel JOIN pg_class c ON c.oid = prrelid WHERE prpubid = p.oid AND relnamespace = n.oid)
+			FROM pg_publication p, pg_namespace n WHERE pubname = $1 AND nspname = ANY ($2)`, next, p.Schemas, t.group)
+	}
+	return nil
+}
+
+// makeSlot waits for the target's open transactions. Its statement must scan no table, since decoding a change of the catalog would take the scan's buffer.
+func (t *Turn) makeSlot(ctx context.Context, target *pgxpool.Pool) error {
+	_, err := target.Exec(ctx, `SELECT pg_create_logical_replication_slot($1, 'pgoutput')
+		WHERE NOT EXISTS (SELECT FROM pg_get_replication_slots() WHERE slot_name = $1 AND confirmed_flush_lsn IS NOT NULL)`, hiddenSlot(t.group))
+	if code := sqlstate.Of(err); code == "42710" { // duplicate_object
+		return errors.New("an earlier attempt is still making its slot")
+	} else if code == "53400" { // configuration_limit_exceeded
+		return refusal("it needs a higher max_replication_slots")
+	}
+	return err
+}
+
+// Forget undoes a Carry that no flip has followed, and ends the report of feeds that are lost.
 func Forget(ctx context.Context, stores *store.Set, name string) error {
 	g, place, err := locate(ctx, stores, name)
 	if err != nil {
 		return err
 	}
-	source, err := place.Store.Pool(ctx)
+	t, err := Begin(ctx, place.Store, g.ID)
 	if err != nil {
 		return err
 	}
-	var open bool
-	err = source.QueryRow(ctx, `WITH open AS (SELECT FROM cleave.authority WHERE group_id = $1 AND state = 'owner' FOR SHARE),
-		gone AS (DELETE FROM cleave.leaving_feeds USING open WHERE group_id = $1) SELECT EXISTS (TABLE open)`, g.ID).Scan(&open)
-	if err != nil || !open {
-		return orElse(err, "group %s is flipping", name)
+	if _, err := t.source.Exec(ctx, `DELETE FROM cleave.arriving_feeds WHERE group_id = $1 AND lost IS NOT NULL`, g.ID); err != nil {
+		return err
 	}
 	used, err := stores.InUse(ctx)
 	for _, s := range used {
 		if err == nil && s != place.Store {
-			err = discard(ctx, s, g)
+			err = t.Forget(ctx, s)
 		}
 	}
 	return err
-}
-
-func discard(ctx context.Context, s *store.Store, g group.Group) error {
-	grant, err := s.AwaitBriefly(ctx)
-	if err != nil {
-		return err
-	}
-	var batch pgx.Batch
-	batch.Queue(`SELECT cleave.run_own_ddl(format('DROP PUBLICATION %I', pubname)) FROM pg_publication, cleave.authority
-		WHERE group_id = $1 AND state = 'follower' AND pubname ~ format('_g%se%s$', group_id, epoch + 1)`, g.ID)
-	queueTidying(&batch, g.ID)
-	return grant.Pool.SendBatch(ctx, &batch).Close()
 }

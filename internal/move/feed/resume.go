@@ -1,8 +1,13 @@
 package feed
 
 import (
+	"cmp"
 	"context"
+	"errors"
 	"fmt"
+	"hash/crc32"
+	"regexp"
+	"slices"
 	"strings"
 	"time"
 
@@ -13,122 +18,231 @@ import (
 	"cleave/internal/base/sleep"
 	"cleave/internal/pg/literal"
 	"cleave/internal/store"
+	"cleave/internal/store/fence"
 	"cleave/internal/store/group"
 )
 
-const (
-	// hiddenSlot is the name that a row of cleave.arriving_feeds has its slot under, until its reader may have it.
-	hiddenSlot = `('cleave_feed_' || md5(slot))::name`
-	pollEvery  = 200 * time.Millisecond
-)
+const pollEvery = 200 * time.Millisecond
 
-// Feed is one reader's way on, in a group's new owner.
+// hiddenSlot keeps a group's changes in its new owner, until each reader has a copy of it.
+func hiddenSlot(group int) string { return fmt.Sprint("cleave_feed_", group) }
+
+// firstCopy matches the slots by which a subscriber copies a table.
+var firstCopy = regexp.MustCompile(`^pg_\d+_sync_\d+`)
+
+// Feed is one reader's way on, in a group's new owner. Slots whose names differ only in cleave's ending are one reader's.
 type Feed struct {
 	Slot         string   `json:"slot"`
 	Publications []string `json:"publications"`
 	Source       string   `json:"old_store"`
 	SourceSlot   string   `json:"old_slot"`
 	Store        string   `json:"store"`
-}
+	// Dropped names an old slot that someone dropped before it was seen to be read to its end.
+	Dropped string `json:"dropped,omitempty"`
 
-func arriving(ctx context.Context, db *pgxpool.Pool, id int) ([]Feed, error) {
-	rows, _ := db.Query(ctx, `SELECT slot, publications::text[], source, source_slot, store FROM cleave.arriving_feeds, cleave.meta WHERE group_id = $1 ORDER BY 1`, id)
-	return pgx.CollectRows(rows, pgx.RowToStructByPos[Feed])
+	Unread   []string `json:"-"`
+	Lost     string   `json:"-"` // why the reader cannot go on
+	Hidden   string   `json:"-"`
+	Until    *string  `json:"-"` // where the group's events end in the old store's log
+	Timeline string   `json:"-"`
 }
 
 // Resume follows a flip. It waits until each reader has confirmed all that the old owner published, and returns their new slots.
-func Resume(ctx context.Context, stores *store.Set, name string, show func(string)) ([]Feed, error) {
+// If some cannot go on, it returns the others with an error, and gives that error again until Forget.
+func Resume(ctx context.Context, stores *store.Set, name string, show func(string)) (whole []Feed, _ error) {
 	g, place, err := locate(ctx, stores, name)
 	if err != nil {
 		return nil, err
+	}
+	if err := enlist(ctx, stores, place.Store, g.ID); err != nil {
+		return nil, fmt.Errorf("run `cleave feeds %s` to go on waiting: %w", name, err)
 	}
 	db, err := place.Store.Pool(ctx)
 	if err != nil {
 		return nil, err
 	}
-	feeds, err := arriving(ctx, db, g.ID)
+	rows, _ := db.Query(ctx, `SELECT slot, publications::text[], source, source_slot, store, coalesce(dropped, ''), unread::text[], coalesce(lost, ''), hidden, until::text, timeline
+		FROM cleave.arriving_feeds, cleave.meta WHERE group_id = $1 ORDER BY 1`, g.ID)
+	feeds, err := pgx.CollectRows(rows, pgx.RowToAddrOfStructByPos[Feed])
 	if err != nil {
 		return nil, err
 	}
-	for _, f := range feeds {
-		if err := f.awaitReader(ctx, stores, g.ID, show); err != nil {
-			return nil, fmt.Errorf("slot %s of store %s has yet to be read to its end; run `cleave feeds %s` to go on waiting: %w", f.SourceSlot, f.Source, name, err)
-		}
+	if err := awaitReaders(ctx, stores, feeds, g.ID, show); err != nil {
+		return nil, fmt.Errorf("run `cleave feeds %s` to go on waiting: %w", name, err)
 	}
 	if db, err = withSlots(ctx, place.Store); err != nil {
 		return nil, err
 	}
-	var lost []string
+	err = fence.Gently(ctx, db, "complete the publications", func(tx pgx.Tx) error {
+		_, err := tx.Exec(ctx, `SELECT cleave.open_publications($1), cleave.fill_publications()`, g.ID)
+		return err
+	})
+	var losses []error
 	for _, f := range feeds {
-		if found, err := f.release(ctx, db, g.ID); err != nil {
-			return nil, err
-		} else if !found {
-			lost = append(lost, f.SourceSlot)
+		if err == nil && f.Lost == "" {
+			err = f.release(ctx, db, g.ID)
+		}
+		if f.Lost == "" {
+			whole = append(whole, *f)
+		} else {
+			losses = append(losses, fmt.Errorf("the reader of slot %s must copy the group's tables afresh: %s", f.SourceSlot, f.Lost))
 		}
 	}
-	if _, err := withSlots(ctx, place.Store); err != nil { // after a failover, what follows fails
+	if err == nil {
+		_, err = withSlots(ctx, place.Store) // after a failover, what follows fails
+	}
+	if err == nil {
+		_, err = db.Exec(ctx, `SELECT cleave.tidy_feeds($1) FROM cleave.authority WHERE group_id = $1 AND state <> 'follower'`, g.ID)
+	}
+	if err != nil {
 		return nil, err
 	}
-	var batch pgx.Batch
-	queueTidying(&batch, g.ID)
-	if err := db.SendBatch(ctx, &batch).Close(); err != nil || lost != nil {
-		return nil, orElse(err, "store %s has lost its slots, as in a failover, so the readers of %s must copy the tables afresh", place.Store.Name, strings.Join(lost, ", "))
-	}
-	return feeds, nil
+	return whole, errors.Join(losses...)
 }
 
-// awaitReader also returns if the old slot is gone.
-func (f Feed) awaitReader(ctx context.Context, stores *store.Set, id int, show func(string)) error {
-	var end *string
+// enlist copies to the new owner the list of readers that the old one made as it stopped publishing.
+func enlist(ctx context.Context, stores *store.Set, owner *store.Store, group int) error {
+	db, err := owner.Pool(ctx)
+	if err != nil {
+		return err
+	}
+	var source, suffix, until, timeline string
+	var originals, readers map[string]string
+	err = db.QueryRow(ctx, `SELECT source, suffix, jsonb_object_agg(name, original) FROM cleave.feed_carries JOIN cleave.arriving_publications USING (group_id)
+		WHERE group_id = $1 AND group_id NOT IN (SELECT group_id FROM cleave.arriving_feeds) GROUP BY 1, 2`, group).Scan(&source, &suffix, &originals)
+	if errors.Is(err, pgx.ErrNoRows) {
+		return nil
+	} else if err != nil {
+		return err
+	}
+	old, err := stores.Get(source)
+	if err != nil {
+		return err
+	}
+	err = old.Retry(ctx, func(g *store.Grant) error {
+		return g.Durably(ctx, func(conn *pgx.Conn) error {
+			err := conn.QueryRow(ctx, `SELECT readers, until::text, timeline FROM cleave.feed_turns JOIN cleave.authority USING (group_id)
+				WHERE group_id = $1 AND state = 'follower'`, group).Scan(&readers, &until, &timeline)
+			return cmp.Or(err, store.Sync(ctx, conn))
+		})
+	})
+	if err != nil {
+		return err
+	}
+	var successors, slots, publications []string
+	for slot, command := range readers {
+		next, err := successor(slot, suffix)
+		if err != nil { // it came too late to be refused
+			next = fmt.Sprintf("feed_%x%s", crc32.ChecksumIEEE([]byte(slot)), suffix)
+		}
+		for publication, original := range originals {
+			if mayRead(command, original) && !firstCopy.MatchString(slot) {
+				successors, slots, publications = append(successors, next), append(slots, slot), append(publications, publication)
+			}
+		}
+	}
+	_, err = db.Exec(ctx, `INSERT INTO cleave.arriving_feeds (slot, group_id, publications, source, source_slot, unread, hidden, until, timeline)
+		SELECT next, group_id, array_agg(DISTINCT publication), source, max(slot), array_agg(DISTINCT slot), $5, $6::text::pg_lsn, $7
+		FROM cleave.feed_carries, unnest($2::text[], $3::text[], $4::text[]) r (next, slot, publication) WHERE group_id = $1 AND suffix = $8
+		GROUP BY next, group_id ON CONFLICT DO NOTHING`, group, successors, slots, publications, hiddenSlot(group), until, timeline, suffix)
+	return err
+}
+
+func awaitReaders(ctx context.Context, stores *store.Set, feeds []*Feed, group int, show func(string)) error {
 	for {
-		db, err := poolOf(ctx, stores, f.Source)
-		if err != nil {
-			return err
+		var waiting string
+		for _, f := range feeds {
+			for _, slot := range slices.Clone(f.Unread) {
+				behind, err := f.look(ctx, stores, group, slot)
+				if err != nil {
+					return fmt.Errorf("slot %s of store %s has yet to be read to its end: %w", slot, f.Source, err)
+				}
+				if waiting == "" && slices.Contains(f.Unread, slot) {
+					waiting = fmt.Sprintf("waiting for the reader of slot %s in store %s, %d kB behind; drop the slot if it has none", slot, f.Source, behind/1000)
+				}
+			}
 		}
-		var behind int64
-		if end == nil {
-			err = db.QueryRow(ctx, `SELECT CASE WHEN state = 'follower' THEN pg_current_wal_flush_lsn()::text END FROM cleave.authority WHERE group_id = $1`, id).Scan(&end)
+		if waiting == "" {
+			return nil
 		}
-		if err == nil {
-			err = db.QueryRow(ctx, `SELECT coalesce(max($2::text::pg_lsn - confirmed_flush_lsn), 0) FROM pg_replication_slots WHERE slot_name = $1`, f.SourceSlot, end).Scan(&behind)
-		}
-		if err != nil || end != nil && behind <= 0 {
-			return err
-		}
-		show(fmt.Sprintf("waiting for the reader of slot %s in store %s, %d kB behind; drop the slot if it has none", f.SourceSlot, f.Source, behind/1000))
-		if !sleep.For(ctx, pollEvery) {
+		if show(waiting); !sleep.For(ctx, pollEvery) {
 			return context.Cause(ctx)
 		}
 	}
 }
 
-// release gives the new slot its name, unless it has that already, and says whether there is one.
-func (f Feed) release(ctx context.Context, db *pgxpool.Pool, id int) (found bool, err error) {
-	from := fmt.Sprintf(` FROM cleave.arriving_feeds JOIN pg_replication_slots ON slot_name = %s, (SELECT '0/0'::pg_lsn + last_value FROM cleave.feed_start_%d) s (start)
-		WHERE slot = $1 AND slot NOT IN (SELECT slot_name FROM pg_replication_slots) AND confirmed_flush_lsn <= start`, hiddenSlot, id)
-	for _, step := range []string{`pg_replication_slot_advance(slot_name, start)`, `pg_copy_logical_replication_slot(slot_name, slot)`} {
-		if _, err := db.Exec(ctx, `SELECT `+step+from, f.Slot); err != nil {
-			return false, err
+// look takes an old slot off the unread ones, if it is read to its end or never will be.
+// PostgreSQL drops no slot by itself, so one that goes on the same timeline was dropped on purpose. One that began after a failover only has the old name.
+func (f *Feed) look(ctx context.Context, stores *store.Set, group int, slot string) (behind int64, _ error) {
+	db, err := poolOf(ctx, stores, f.Source)
+	if err == nil && f.Until == nil { // a flip in store format 6 noted none
+		err = db.QueryRow(ctx, `SELECT CASE WHEN state = 'follower' THEN pg_current_wal_flush_lsn()::text END FROM cleave.authority WHERE group_id = $1`, group).Scan(&f.Until)
+	}
+	if err != nil || f.Until == nil {
+		return 0, err
+	}
+	var gone, spoiled, failedOver, younger bool
+	err = db.QueryRow(ctx, `SELECT coalesce($2::text::pg_lsn - confirmed_flush_lsn, 1), slot_name IS NULL, wal_status IS NOT DISTINCT FROM 'lost',
+			cleave.timeline() <> $3, EXISTS (SELECT FROM cleave.slots WHERE name = $1 AND since > $2::pg_lsn)
+		FROM (SELECT) one LEFT JOIN pg_replication_slots ON slot_name = $1`, slot, f.Until, f.Timeline).Scan(&behind, &gone, &spoiled, &failedOver, &younger)
+	switch {
+	case err != nil:
+		return 0, err
+	case failedOver && (gone || younger):
+		f.Lost, f.Unread = fmt.Sprintf("store %s has failed over, and lost slot %s before that was read to its end", f.Source, slot), nil
+	case behind <= 0:
+	case spoiled:
+		f.Lost, f.Unread = fmt.Sprintf("slot %s fell further behind than store %s keeps its log", slot, f.Source), nil
+	case gone:
+		f.Dropped = slot
+	default:
+		return behind, nil
+	}
+	f.Unread = slices.DeleteFunc(f.Unread, func(s string) bool { return s == slot })
+	if db, err = poolOf(ctx, stores, f.Store); err != nil {
+		return 0, err
+	}
+	return 0, f.save(ctx, db)
+}
+
+func (f *Feed) save(ctx context.Context, db *pgxpool.Pool) error {
+	_, err := db.Exec(ctx, `UPDATE cleave.arriving_feeds SET unread = coalesce($2::text[], '{}'), dropped = nullif($3, ''), lost = nullif($4, '') WHERE slot = $1`,
+		f.Slot, f.Unread, f.Dropped, f.Lost)
+	return err
+}
+
+// release makes the reader's slot, unless it has been made.
+func (f *Feed) release(ctx context.Context, db *pgxpool.Pool, group int) error {
+	from := fmt.Sprintf(` FROM pg_get_replication_slots(), pg_lsn_pli('0/0', pg_sequence_last_value('cleave.feed_start_%d')) start
+		WHERE slot_name = $1 AND $2 NOT IN (SELECT slot_name FROM pg_get_replication_slots()) AND confirmed_flush_lsn <= start AND wal_status <> 'lost'`, group)
+	for _, step := range []string{`pg_replication_slot_advance($1, start)`, `pg_copy_logical_replication_slot($1, $2)`} {
+		if _, err := db.Exec(ctx, `SELECT `+step+from, f.Hidden, f.Slot); err != nil {
+			return err
 		}
 	}
-	err = db.QueryRow(ctx, `SELECT $1 IN (SELECT slot_name FROM pg_replication_slots)`, f.Slot).Scan(&found)
-	return found, err
+	var found bool
+	if err := db.QueryRow(ctx, `SELECT $1 IN (SELECT slot_name FROM pg_replication_slots)`, f.Slot).Scan(&found); err != nil || found {
+		return err
+	}
+	f.Lost = fmt.Sprintf("store %s has lost the slot that it kept for it, as in a failover", f.Store)
+	return f.save(ctx, db)
 }
 
-func queueTidying(batch *pgx.Batch, id int) {
-	batch.Queue(`WITH gone AS (DELETE FROM cleave.arriving_feeds WHERE group_id = $1 RETURNING slot)
-		SELECT pg_drop_replication_slot(slot_name) FROM gone JOIN pg_replication_slots ON slot_name = `+hiddenSlot, id)
-	batch.Queue(`SELECT cleave.run_own_ddl('DROP SEQUENCE ' || start) FROM to_regclass('cleave.feed_start_' || $1::int) start WHERE start IS NOT NULL`, id)
-}
-
-// Waiting names the groups whose feeds a store holds back, and so keeps its log for.
-func Waiting(ctx context.Context, db *pgxpool.Pool) (groups []string, err error) {
-	err = db.QueryRow(ctx, `SELECT array_agg(DISTINCT name) FROM cleave.arriving_feeds JOIN cleave.groups ON id = group_id`).Scan(&groups)
-	return groups, err
+// Warnings tell of the groups whose feeds a store keeps its log for, or has given up.
+func Warnings(ctx context.Context, db *pgxpool.Pool) (warnings []string, err error) {
+	err = db.QueryRow(ctx, `SELECT ARRAY(SELECT format($1, store, name) FROM cleave.held_feeds JOIN cleave.groups ON id = group_id, cleave.meta
+		UNION SELECT format($2, source_slot, name, lost) FROM cleave.arriving_feeds JOIN cleave.groups ON id = group_id WHERE lost IS NOT NULL)`,
+		"store %s keeps its log for the feeds of group %s; run `cleave feeds %2$s` after the flip, or with --forget in its place",
+		"the reader of slot %s must copy the tables of group %s afresh: %s; then run `cleave feeds %2$s --forget`").Scan(&warnings)
+	return warnings, err
 }
 
 // Advice says what the feed's reader must do.
-func (f Feed) Advice(c *config.Cluster) string {
+func (f *Feed) Advice(c *config.Cluster) string {
+	if f.Dropped != "" {
+		return fmt.Sprintf("Slot %s of store %s was dropped before it was seen to be read to its end. If you know that it was, its reader goes on with slot %s and publications %s in store %s. "+
+			"Otherwise drop that slot too, and have any reader copy the tables afresh.", f.Dropped, f.Source, f.Slot, strings.Join(f.Publications, ", "), f.Store)
+	}
 	var routers []string
 	for _, r := range c.Routers {
 		routers = append(routers, r.Addr)

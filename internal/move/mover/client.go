@@ -124,7 +124,7 @@ func (c *Client) Move(ctx context.Context, name, to string, limit int) (Job, err
 		return Job{}, err
 	}
 	job, err := c.order(ctx, name, func(j *Job, g group.Group, place group.Place) error {
-		next := Job{Serial: j.Serial + 1, Group: g.ID, From: place.Store.Name, To: to, Stage: Preparing, Limit: limit, LastStallMS: j.LastStallMS}
+		next := Job{Serial: j.Serial + 1, Group: g.ID, From: place.Store.Name, To: to, Stage: Preparing, Limit: limit, LastStallMS: j.LastStallMS, Unforced: place.Peer == ""}
 		switch {
 		case j.Active() && j.To != to:
 			return fmt.Errorf("group %s is moving from %s to %s; use `cleave reverse`, or `finish` or `abort` that move first", name, j.From, j.To)
@@ -194,6 +194,8 @@ type FlipOptions struct {
 	Force    bool // although traffic was seen that would be refused afterwards
 	Evict    bool // roll back slow writers, if the group is never without one
 	Withdraw bool // take back a flip that is waiting
+
+	CarryFeeds bool // have the group's publications go on in the other store
 }
 
 // Flip gives the group to the move's target, or back, and returns the answered request.
@@ -235,10 +237,11 @@ func (j *Job) askFlip(name string, o FlipOptions) error {
 	case j.Flip.Pending && j.Flip.To != to:
 		return fmt.Errorf("a flip to %s is waiting; let it end, or take it back with `cleave flip %s --withdraw`", j.Flip.To, name)
 	case j.Flip.Pending:
-		j.Flip.Force, j.Flip.Evict = j.Flip.Force || o.Force, j.Flip.Evict || o.Evict
+		j.Flip.Force, j.Flip.Evict, j.Flip.CarryFeeds = j.Flip.Force || o.Force, j.Flip.Evict || o.Evict, j.Flip.CarryFeeds || o.CarryFeeds
 	default:
-		j.Flip = FlipRequest{Serial: j.Flip.Serial + 1, To: to, Force: o.Force, Evict: o.Evict, Pending: true}
+		j.Flip = FlipRequest{Serial: j.Flip.Serial + 1, To: to, Force: o.Force, Evict: o.Evict, CarryFeeds: o.CarryFeeds, Pending: true}
 	}
+	j.Unforced = j.Unforced && !o.Force
 	return nil
 }
 
@@ -304,7 +307,7 @@ func (c *Client) Abort(ctx context.Context, name string) (Job, error) {
 	})
 }
 
-// feedPatience is how long the end of a move waits to hear of the other store's feeds. It can do without that store.
+// feedPatience is how long the end of a move waits to hear of the other store's feeds. It can do without that store, unless a flip was forced.
 const feedPatience = 3 * time.Second
 
 // spareFeeds fails if emptying a store's copy would end logical replication from it.
@@ -313,7 +316,9 @@ func (c *Client) spareFeeds(ctx context.Context, j Job, follower, name string) e
 	defer cancel()
 	var feeds string
 	if at, err := c.Stores.Get(follower); err == nil && !c.EndFeeds && j.Stage == Moving {
-		feeds, _ = check.FeedsOfCopy(ctx, at, j.Group) // `cleave status` warns once the store is back
+		if feeds, err = check.FeedsOfCopy(ctx, at, j.Group); err != nil && !j.Unforced {
+			return fmt.Errorf("store %s does not say whether logical replication reads its copy of group %s; try again when it answers, or add --force: %w", follower, name, err)
+		}
 	}
 	if feeds == "" {
 		return nil

@@ -7,10 +7,13 @@ import (
 	"fmt"
 	"time"
 
+	"golang.org/x/sync/errgroup"
+
 	"cleave/internal/base/sleep"
 	"cleave/internal/cross/foreignkey"
 	"cleave/internal/move/check"
 	"cleave/internal/move/cutover"
+	"cleave/internal/move/feed"
 	"cleave/internal/move/replicate"
 	"cleave/internal/move/seed"
 	"cleave/internal/store"
@@ -97,7 +100,7 @@ func (l *leg) runFlip(ctx context.Context, job Job) error {
 	earlier := l.flip // an error may have ended a run for the same request
 	l.mu.Unlock()
 	flip, err := cutover.Run(ctx, cutover.Plan{
-		Stores: l.stores, Source: l.owner, Target: l.follower, Group: l.id, Relay: relay{l.stream}, MayEvict: job.Flip.Evict,
+		Stores: l.stores, Source: l.owner, Target: l.follower, Group: l.id, Relay: relay{l.stream, l}, MayEvict: job.Flip.Evict,
 		Check: func(ctx context.Context) error { return l.preflight(ctx, job) }, Dragged: earlier.Dragged,
 		Observe: func(f cutover.Flip) {
 			l.mu.Lock()
@@ -120,9 +123,17 @@ func (l *leg) stillOwner(ctx context.Context) bool {
 	return err == nil && record.State == store.Owner
 }
 
-type relay struct{ *replicate.Stream }
+type relay struct {
+	*replicate.Stream
+	leg *leg
+}
 
-func (r relay) Drain(ctx context.Context) error { return r.DrainProved(ctx) }
+func (r relay) Drain(ctx context.Context) error {
+	var both errgroup.Group
+	both.Go(func() error { return r.DrainProved(ctx) })
+	both.Go(func() error { return feed.Confirm(ctx, r.leg.owner, r.leg.id) })
+	return both.Wait()
+}
 
 func (r relay) Hurry(ctx context.Context) { _ = r.Stream.Drain(ctx) } // the next drain meets any error again
 
@@ -173,6 +184,27 @@ func (l *leg) checkFlip(ctx context.Context, asked Job) error {
 	if stored := l.current(); stored.Round != asked.Round || stored.Stage != Moving {
 		return errOvertaken
 	}
+	turn, err := feed.Begin(ctx, l.owner, l.id)
+	if err != nil {
+		return err
+	}
+	if asked.Flip.CarryFeeds {
+		err = turn.Carry(ctx, l.follower, l.name)
+	} else {
+		err = turn.Forget(ctx, l.follower)
+	}
+	if _, refused := errors.AsType[*feed.RefusalError](err); refused || isFinal(err) {
+		return &cutover.RefusalError{Err: err}
+	} else if err != nil {
+		return err
+	}
+	if err := l.checkBlockers(ctx, asked); err != nil {
+		return err
+	}
+	return turn.End(ctx)
+}
+
+func (l *leg) checkBlockers(ctx context.Context, asked Job) error {
 	if asked.Flip.Force {
 		return nil
 	}

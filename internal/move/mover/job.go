@@ -49,6 +49,8 @@ type Job struct {
 
 	Flip        FlipRequest `json:"flip"`
 	LastStallMS float64     `json:"last_stall_ms"`
+	// Unforced says that no flip was forced, so none has left a feed behind.
+	Unforced bool `json:"unforced,omitempty"`
 }
 
 // Verdict is the result of comparing the two copies.
@@ -75,6 +77,8 @@ type FlipRequest struct {
 	Epoch    int64   `json:"epoch"`
 	StallMS  float64 `json:"stall_ms"`
 	Attempts int     `json:"attempts"`
+
+	CarryFeeds bool `json:"carry_feeds,omitempty"`
 }
 
 func (j Job) needsMover() bool { return j.Active() || j.Leftover != "" }

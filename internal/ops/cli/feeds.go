@@ -18,14 +18,14 @@ func feedsCommand(a *app) *cobra.Command {
 		Short: "After a flip with --carry-feeds, wait for the readers of the old store, and say where they go on",
 		Args:  cobra.ExactArgs(1),
 	}
-	forget := cmd.Flags().Bool("forget", false, "undo --carry-feeds for a flip that has not happened")
+	forget := cmd.Flags().Bool("forget", false, "undo --carry-feeds for a flip that has not happened, and stop reporting lost feeds")
 	return a.order(cmd, func(ctx context.Context, c *mover.Client, args []string) (*answer, error) {
 		if !*forget {
 			feeds, text, err := a.resumeFeeds(ctx, c, args[0])
-			if err != nil {
+			if text == "" {
 				return nil, err
 			}
-			return &answer{map[string]any{"feeds": feeds}, text}, nil
+			return &answer{map[string]any{"feeds": feeds}, text}, err
 		}
 		if err := feed.Forget(ctx, c.Stores, args[0]); err != nil {
 			return nil, err
@@ -34,24 +34,13 @@ func feedsCommand(a *app) *cobra.Command {
 	})
 }
 
-func prepareFeeds(ctx context.Context, c *mover.Client, name string, reverse bool) error {
-	job, err := c.Job(ctx, name)
-	if err != nil || !job.Active() {
-		return err // the flip says what is wrong
-	}
-	if reverse {
-		return feed.Prepare(ctx, c.Stores, name, job.From)
-	}
-	return feed.Prepare(ctx, c.Stores, name, job.To)
-}
-
 func (a *app) resumeFeeds(ctx context.Context, c *mover.Client, name string) (feeds []feed.Feed, text string, _ error) {
 	cluster, err := a.cluster()
 	if err != nil {
 		return nil, "", err
 	}
 	feeds, err = feed.Resume(ctx, c.Stores, name, func(text string) { c.Show(mover.Job{}, mover.Progress{Detail: text}) })
-	if len(feeds) == 0 {
+	if len(feeds) == 0 && err == nil {
 		return feeds, "No feed is waiting.", err
 	}
 	var advice []string

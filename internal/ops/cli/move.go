@@ -109,18 +109,13 @@ func (a *app) flipping(reverse bool, use, short string) *cobra.Command {
 	cmd.Flags().BoolVar(&o.Force, "force", false, "flip although some traffic would be refused afterwards, or logical replication be left behind")
 	cmd.Flags().BoolVar(&o.Evict, "evict", false, "roll back slow writers, if the group is never without one")
 	cmd.Flags().BoolVar(&o.Withdraw, "withdraw", false, "take back a flip that is still waiting")
-	carry := cmd.Flags().Bool("carry-feeds", false, "have the group's publications go on in the other store, and wait for their readers")
+	cmd.Flags().BoolVar(&o.CarryFeeds, "carry-feeds", false, "have the group's publications go on in the other store, and wait for their readers")
 	cmd.MarkFlagsMutuallyExclusive("carry-feeds", "withdraw")
 	return a.order(cmd, func(ctx context.Context, c *mover.Client, args []string) (*answer, error) {
 		name := args[0]
-		if *carry {
-			if err := prepareFeeds(ctx, c, name, reverse); err != nil {
-				return nil, err
-			}
-		}
 		f, err := c.Flip(ctx, name, o)
 		switch {
-		case *carry && f.Refusal != "": // or a later flip would miss the readers that have come since
+		case f.CarryFeeds && f.Refusal != "" && !o.Withdraw: // or the other store would keep its log
 			return nil, errors.Join(err, feed.Forget(ctx, c.Stores, name))
 		case err != nil:
 			return nil, err
@@ -132,9 +127,9 @@ func (a *app) flipping(reverse bool, use, short string) *cobra.Command {
 		if f.Attempts > 0 {
 			got.text += fmt.Sprintf("; writes waited for %.0f ms", f.StallMS)
 		}
-		if *carry {
+		if o.CarryFeeds {
 			var advice string
-			if fields["feeds"], advice, err = a.resumeFeeds(ctx, c, name); err == nil {
+			if fields["feeds"], advice, err = a.resumeFeeds(ctx, c, name); advice != "" {
 				got.text += "\n" + advice
 			}
 		}

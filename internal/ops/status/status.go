@@ -75,7 +75,7 @@ type Store struct {
 
 	strays             []string
 	feeds              []check.Feed // of tables that it does not own
-	held               []string     // the groups whose feeds it holds back
+	held               []string     // warnings of the feeds that it holds back, or has given up
 	slots, directSlots []string     // logical ones, read through a router or not
 	drift              []string     // found after an upgrade
 	partial            error        // the cluster file lacks a store that this one lists
@@ -201,7 +201,7 @@ func (src Source) store(ctx context.Context, index int) Store {
 		s.Primary = grant.Addr
 		s.strays, _ = seed.Strays(ctx, at) // a flip asks for itself
 		s.feeds, _ = check.StrandedFeeds(ctx, at)
-		s.held, _ = feed.Waiting(ctx, grant.Pool)
+		s.held, _ = feed.Warnings(ctx, grant.Pool)
 		s.slots, s.directSlots, _ = feed.Slots(ctx, grant.Pool)
 		s.drift, _ = seed.Drift(ctx, grant)
 		s.partial = src.Stores.RequireWhole(grant.State)
@@ -294,9 +294,7 @@ func (s *Status) warnings() []string {
 		if len(st.strays) > 0 {
 			warnings = append(warnings, st.strays[0]+"; flips are refused until `cleave reconcile`")
 		}
-		for _, name := range st.held {
-			warnings = append(warnings, fmt.Sprintf("store %s keeps its log for the feeds of group %s; run `cleave feeds %[2]s` after the flip, or with --forget in its place", st.Name, name))
-		}
+		warnings = append(warnings, st.held...)
 		for _, name := range st.directSlots {
 			warnings = append(warnings, fmt.Sprintf("slot %s of store %s is read directly, so a failover would lose it; connect its reader to a router", name, st.Name))
 		}

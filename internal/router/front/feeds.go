@@ -130,7 +130,7 @@ func (f *feed) ask(to io.Writer) {
 		if err != nil {
 			return
 		}
-		f.ofSlots.Store(kind == 'Q' && bytes.Contains(bytes.ToLower(body), []byte("replication")))
+		f.ofSlots.Store(kind != 'd') // any but a reader's report of its position
 		message.Message(kind, body)
 		if _, err := to.Write(message); err != nil {
 			return

@@ -214,6 +214,8 @@ func (a *analysis) builtin(name string) {
 	case has("lo_") || name == "loread" || name == "lowrite":
 		p.SystemCatalog, p.LargeObjects = true, true // they are rows of the catalog
 		p.MayWrite = p.MayWrite || name != "lo_get"
+	case name == "pg_logical_emit_message": // its reader has a slot in the first store
+		p.LargeObjects, p.MayWrite = true, true
 	case name == "pg_trigger_depth":
 		p.TriggerDepth = true
 	case has("query_to_xml", "table_to_xml", "schema_to_xml", "database_to_xml", "cursor_to_xml", "ts_stat"):

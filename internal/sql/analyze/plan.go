@@ -127,7 +127,7 @@ type Plan struct {
 	Private       bool // names schema cleave or a cleave.* setting
 	NoTransaction bool // cannot run in a transaction block
 	Commits       bool // a procedure or DO block of it may end the transaction
-	LargeObjects  bool // uses large objects, which are all in the first store
+	LargeObjects  bool // uses large objects or logical messages, which are all in the first store
 	TriggerDepth  bool // calls pg_trigger_depth
 	RuleSelects   bool // writes a relation that has a rule which returns rows
 	BackendPID    bool // calls pg_backend_pid

@@ -18,7 +18,7 @@ var (
 	quotedStatement = regexp.MustCompile(`(?i)(?:^|['$;])\s*(?:explain\b[^;']*?|create\b[^;']*?\bas\s+)?\b(?:execute|deallocate(?:\s+prepare)?|prepare)\s+` +
 		`(?:all\b|("[^"]+"|\w*))|pg_prepared_statements`)
 	quotedCursor      = regexp.MustCompile(`(?i)['$;]\s*(fetch|move|close)\s|\bcurrent\s+of\b`)
-	quotedLargeObject = regexp.MustCompile(`(?i)\bpg_largeobject`)
+	quotedLargeObject = regexp.MustCompile(`(?i)\bpg_(largeobject|logical_emit_message)`)
 	catchesNoCursor   = regexp.MustCompile(`(?i)\binvalid_cursor_name\b|'34000'`)
 )
 

@@ -17,14 +17,19 @@ BEGIN
     RETURN cleave.publishes_updates(rel);
 END $$;
 
--- Refuses a publication whose subscribers would get cleave's own tables, or not each change of a table. A direct client may
--- make one ready in a follower, for after the flip.
+-- Refuses a publication whose subscribers would get cleave's own tables, or not each change of a table.
+-- A flip waits for a change of a publication as for a writer, and none may follow its fence.
 CREATE FUNCTION cleave.guard_publications() RETURNS event_trigger LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
 DECLARE
-    added   record;
-    follows boolean;
+    added record;
 BEGIN
     PERFORM cleave.narrow_publications();
+    IF NOT cleave.is_hushed() THEN
+        PERFORM pg_advisory_xact_lock_shared(1668050481, group_id) FROM cleave.authority WHERE cleave.owns(group_id);
+        IF EXISTS (SELECT FROM cleave.authority WHERE CASE WHEN cleave.epoch(group_id) < 0 THEN NOT cleave.feeds_are_ready(group_id) END) THEN
+            RAISE serialization_failure USING MESSAGE = 'tables of this publication are in a flip', HINT = 'Nothing was applied. Try again in the store that owns them.';
+        END IF;
+    END IF;
     FOR added IN
         SELECT pubname, c.oid::regclass AS relation, c.relnamespace = 'cleave'::regnamespace AS own FROM pg_class c JOIN (
             SELECT prpubid, prrelid FROM pg_publication_rel WHERE cleave.is_recent(xmin)
@@ -37,13 +42,9 @@ BEGIN
             RAISE feature_not_supported USING MESSAGE = format('publication %I would publish cleave''s own tables, and stop its subscribers', added.pubname),
                 HINT = 'Use FOR TABLES IN SCHEMA with your own schemas, or a list of tables.';
         END IF;
-        SELECT coalesce(a.peer, '') <> '' INTO follows FROM cleave.placements p LEFT JOIN cleave.authority a USING (group_id)
-        WHERE relation = added.relation AND NOT cleave.owns(group_id);
-        CONTINUE WHEN NOT FOUND;
-        IF follows AND NOT cleave.serves_router() THEN
-            RAISE WARNING 'store "%" only follows table %, and publishes merged changes of it until it is the owner', (SELECT store FROM cleave.meta), added.relation
-            USING HINT = 'Make the slot or subscription after the flip.';
-        ELSE
+        IF EXISTS (SELECT FROM cleave.placements LEFT JOIN cleave.authority USING (group_id) WHERE relation = added.relation AND NOT cleave.owns(group_id)
+            AND (peer <> '' AND cleave.is_hushed() AND NOT cleave.serves_router()) IS NOT TRUE) -- as a mover readies one for a flip
+        THEN
             RAISE feature_not_supported USING
                 MESSAGE = format('store "%s" does not own table %s, so it cannot publish it', (SELECT store FROM cleave.meta), added.relation),
                 HINT = 'Connect to the store that owns it with cleave psql STORE, publish it there, and subscribe there.';

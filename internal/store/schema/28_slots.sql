@@ -6,13 +6,16 @@ CREATE TABLE cleave.slots (
     plugin    name   NOT NULL,
     confirmed pg_lsn NOT NULL,
     timeline  text   NOT NULL,
-    routed    boolean -- its last reader came through a router, and so has seen nothing that a failover can undo; null if it has had none
+    routed    boolean, -- its last reader came through a router, and so has seen nothing that a failover can undo; null if it has had none
+    since     pg_lsn   -- where it was first seen
 );
+
+CREATE FUNCTION cleave.timeline() RETURNS text LANGUAGE sql RETURN left(pg_walfile_name(pg_current_wal_lsn()), 8);
 
 -- Makes the slots of an earlier primary again, and then notes the present ones. The transaction must not have written.
 CREATE FUNCTION cleave.keep_slots() RETURNS void LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
 DECLARE
-    present text := left(pg_walfile_name(pg_current_wal_lsn()), 8);
+    present text := cleave.timeline();
     horizon pg_lsn;
     lost    record;
 BEGIN
@@ -41,10 +44,10 @@ BEGIN
         WHERE database = current_database() AND NOT temporary AND NOT two_phase AND wal_status <> 'lost' AND slot_name <> 'cleave_keeper'
     ), noted AS (
         INSERT INTO cleave.slots AS old
-        SELECT slot_name, plugin, confirmed_flush_lsn, present, application_name ^@ 'cleave feed' OR slot_name ^@ 'cleave_feed_'
+        SELECT slot_name, plugin, confirmed_flush_lsn, present, application_name ^@ 'cleave feed' OR slot_name ^@ 'cleave_feed_', confirmed_flush_lsn
         FROM listed WHERE confirmed_flush_lsn IS NOT NULL
         UNION ALL
-        SELECT 'cleave_keeper', 'pgoutput', least(horizon, min(coalesce(confirmed_flush_lsn, restart_lsn))), present, NULL FROM listed
+        SELECT 'cleave_keeper', 'pgoutput', least(horizon, min(coalesce(confirmed_flush_lsn, restart_lsn))), present, NULL, NULL FROM listed
         ON CONFLICT (name) DO UPDATE SET (plugin, confirmed, timeline, routed) = (excluded.plugin, excluded.confirmed, present,
             coalesce(excluded.routed, old.routed, nullif(excluded.confirmed = old.confirmed, true)))
         RETURNING name
@@ -52,4 +55,4 @@ BEGIN
     DELETE FROM cleave.slots WHERE name NOT IN (TABLE noted);
 END $$;
 
-REVOKE ALL ON FUNCTION cleave.keep_slots FROM PUBLIC;
+REVOKE ALL ON FUNCTION cleave.timeline, cleave.keep_slots FROM PUBLIC;

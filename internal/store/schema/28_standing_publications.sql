@@ -75,6 +75,8 @@ BEGIN
         ON CONFLICT (publication, schema) DO UPDATE SET only_group = NULL, gone = DEFAULT RETURNING *
     LOOP
         PERFORM cleave.alter_publication(listed.publication, 'DROP TABLES IN SCHEMA ' || listed.schema::regnamespace);
+        PERFORM cleave.alter_publication(prpubid, 'DROP TABLE ONLY ' || prrelid::regclass) FROM pg_publication_rel JOIN pg_class c ON c.oid = prrelid
+        WHERE (prpubid, relnamespace) = (listed.publication, listed.schema) AND prqual IS NOT NULL; -- beside its schema, a row filter had no effect
     END LOOP;
     PERFORM cleave.fill_publications();
 END $$;
