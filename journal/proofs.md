@@ -29,9 +29,28 @@ a layout, an index or a file, so a doubt now says what it is about, and whether 
 | What happened to the table | Doubt |
 | --- | --- |
 | DDL locked it, and its layout and indexes are the same | None |
-| Another layout, with no rewrite | Its rows, in the background |
+| Another layout, with no rewrite | Its rows, in the background; pressing if it has no key, a new name, or another fill in each store |
 | A new index | That index, in the background; pressing if it calls the application's functions, whose entries may depend on settings |
 | A rewrite, a reload, a redefined function, a difference that was found | Pressing |
 
 The mover starts 3 s after the last new doubt, which answers the series of migrations. That check never makes DDL wait, and a flip cancels it.
-What is given up is the net under an unknown bug in a change of layout, for a flip that comes before the check has ended. Up to 8 MB is still compared first, whatever the grade.
+Up to 8 MB is still compared first, whatever the grade.
+
+At first no change of layout was pressing, and [a ninth bug](bugs/keyless-rows-doubled-by-tsquery-default.md) was handed over unseen (N9). What is left unawaited cannot change a row.
+Such DDL writes no tuple. The one value that it stores is a new column's fill, which the flip compares. The outbox of a table with a key holds no values, and a change of the key's
+meaning is a reload. The relay reads and writes whole rows under a lock, and only if both stores' layouts are still those that it has paired. So the DDL leaves the copy as sound as any
+batch does, and batches are not compared before a flip either.
+
+## The follower has the last word
+
+The mover's look at the doubts was still an earlier look. A migration could empty the copy after it, [without meeting the fence](bugs/reversal-hands-over-to-an-emptied-copy.md).
+Now `cleave.take_over` shuts out whatever can change the copy, and then looks at its own loads and doubts. If it finds one, it records that it declines this epoch, and the old owner takes
+the group back. So the point of no return has moved from the hand-over to the take-over. An upgrade doubts every table, so no copy takes over on an older version's word.
+
+| Option | Why not |
+| --- | --- |
+| Only fail in `take_over` | The old owner has handed over, so the group would have none. |
+| Seal the follower before the hand-over, so that changes to it fail | One more replicated write in each stall, and a seal that someone must lift after every back-off, also if the mover is dead or the follower down. |
+| Make every such change enter the owner's fence too | That rests on each router path doing so, which is what failed. |
+
+Declining costs a sound flip one query. The other ways to change a copy go through the outbox, where each entry is now written under the fence: a repair's were not. `models/flip.pml` has them all.

@@ -5,22 +5,38 @@
  * a rescuer may reopen or finish at any time, and two writers each hold the group's lock across a transaction. A
  * reopening may roll back after it has set the epoch sequence, as in a crash.
  *
- * Checked: the stores are never both open (P2), the target opens with every committed write (P1), and in the end
- * one store is open although both movers may have died (P5, without its clock).
+ * The copy changes too: a migration empties it without meeting the source's fence, a router deletes its stale rows, a repair has
+ * the relay replace rows in two steps, and a loader reads it again and proves it.
+ *
+ * Checked: the stores are never both open (P2), the target opens with every committed write and keeps them (P1),
+ * and in the end one store is open although both movers may have died (P5, without its clock).
  *
  * Left out: routers' holds and leases, which smooth the flip and order reads but do not guard writes; failover, since
- * each step is durable before anyone acts on it; and the reversal, which is the same protocol at a later epoch.
+ * each step is durable before anyone acts on it; and the reversal or a flip after a declined one, which are the same
+ * protocol at a later epoch.
  *
  * With BROKEN the hand-over ignores the attempt, so a woken mover's drain from an earlier attempt counts.
+ * With BROKEN_TRUSTING the target relies on the mover's look at its doubts, with BROKEN_FORGETFUL it forgets that it has declined,
+ * with BROKEN_UNLOCKED the router does not lock the load, and with BROKEN_REPAIR a repair passes the fence.
  */
 mtype = { owner, holding, fenced, handed };
 
 mtype state = owner;        /* the source's row */
 byte epoch = 1, attempt;
 short sequence = 1;         /* the source's epoch outside MVCC; negative while frozen */
-bool targetOpen;
+bool targetOpen, takenBack;
 byte writers;               /* shared holders of the group's lock */
 byte written, relayed;      /* writes committed in the source, and applied in the target */
+
+bool whole = true;          /* the target has the rows that are older than those */
+bool loading;               /* its row of cleave.loads */
+bool loadLocked;
+byte doubts, dropped;       /* how many it has noted, and how many of those a comparison has settled */
+bool migrating;             /* an open transaction has emptied it */
+bool repairNoted, repairing;
+bool declined;
+
+#define proved (!loading && doubts == dropped)
 
 inline conclude() {
     atomic {
@@ -35,17 +51,80 @@ inline conclude() {
         fi
     }
     if
-    :: state == handed -> takeOver()
+    :: state == handed ->
+        takeOver();
+        atomic {
+            if
+            :: !targetOpen && state == handed -> epoch++; sequence = epoch; state = owner; takenBack = true
+            :: else
+            fi
+        }
     :: else
     fi
 }
 
 inline takeOver() {
     atomic {
-        targetOpen = true;
-        assert(sequence < 0 && writers == 0);
-        assert(relayed == written)
+        migrating = false;
+        if
+#if defined(BROKEN_FORGETFUL)
+        :: !targetOpen && !proved
+#elif !defined(BROKEN_TRUSTING)
+        :: !targetOpen && (declined || !proved) -> declined = true
+#endif
+        :: targetOpen
+        :: else ->
+            targetOpen = true;
+            assert(sequence < 0 && writers == 0);
+            assert(relayed == written && whole && !repairing)
+        fi
     }
+}
+
+proctype migration() {
+    atomic { migrating = !targetOpen }
+    atomic {
+        if
+        :: migrating -> whole = false; loading = true; doubts++; migrating = false
+        :: else
+        fi
+    }
+}
+
+proctype router() {
+    bool stale;
+    atomic {
+        stale = loading;
+#ifndef BROKEN_UNLOCKED
+        loadLocked = stale
+#endif
+    }
+    atomic { whole = whole && !(stale && !targetOpen); loadLocked = false }
+}
+
+proctype loader() {
+    byte seen;
+    atomic {
+        if
+        :: loading && !loadLocked -> whole = true; loading = false
+        :: else
+        fi
+    }
+    seen = doubts;
+    if
+    :: whole && !loading -> dropped = seen
+    :: else
+    fi
+}
+
+proctype repair() {
+#ifdef BROKEN_REPAIR
+    repairNoted = true;
+#else
+    repairNoted = sequence > 0;
+#endif
+    repairing = repairNoted && !targetOpen;
+    atomic { repairing = false; repairNoted = false }
 }
 
 proctype writer() {
@@ -64,7 +143,7 @@ proctype mover() {
     byte mine;
     atomic {
         if
-        :: state == owner -> state = holding; attempt++; mine = attempt
+        :: state == owner && !takenBack -> state = holding; attempt++; mine = attempt
         :: else -> goto gone
         fi
     }
@@ -76,7 +155,7 @@ proctype mover() {
     :: goto gone
     fi;
     if
-    :: relayed = written
+    :: atomic { proved && !repairNoted -> relayed = written }
     :: goto gone
     fi;
     if
@@ -112,7 +191,8 @@ proctype crashedRescuer() {
 }
 
 init {
-    atomic { run writer(); run writer(); run mover(); run mover(); run rescuer(); run crashedRescuer() }
+    atomic { run writer(); run writer(); run mover(); run mover(); run rescuer(); run crashedRescuer();
+        run migration(); run router(); run loader(); run repair() }
     _nr_pr == 1;
     conclude();
     assert((state == owner && sequence == epoch) != targetOpen)

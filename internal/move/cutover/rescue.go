@@ -3,7 +3,6 @@ package cutover
 
 import (
 	"context"
-	"encoding/json"
 	"errors"
 	"fmt"
 
@@ -36,7 +35,7 @@ func Rescue(ctx context.Context, stores *store.Set, group int) error {
 	return errors.Join(errs...)
 }
 
-// Conclude reopens the source if it still can, and otherwise completes the hand-over. It returns the source's record as
+// Conclude reopens the source if it still can, and otherwise completes the hand-over, unless the target declines. It returns the source's record as
 // it was between the two.
 func Conclude(ctx context.Context, stores *store.Set, source *store.Store, group int) (fence.Record, error) {
 	defer source.Kick()
@@ -60,17 +59,33 @@ func Conclude(ctx context.Context, stores *store.Set, source *store.Store, group
 	if err != nil {
 		return record, err
 	}
-	if err := takeOver(ctx, target, group, record.Epoch, record.Sequences); err != nil {
+	opened, err := takeOver(ctx, target, group, record)
+	if err != nil {
 		return record, err
 	}
-	return record, fence.RetireCopy(ctx, g.Pool, group, record.Epoch)
+	if opened {
+		return record, fence.RetireCopy(ctx, g.Pool, group, record.Epoch)
+	}
+	crashpoint.Hit("rescue/declined")
+	if err := g.Durably(ctx, func(conn *pgx.Conn) error { return fence.TakeBack(ctx, conn, group, record.Epoch) }); err != nil {
+		return record, err
+	}
+	return Conclude(ctx, stores, source, group)
 }
 
-func takeOver(ctx context.Context, target *store.Store, group int, handedAt int64, sequences json.RawMessage) error {
+// takeOver returns the target's durable decision.
+func takeOver(ctx context.Context, target *store.Store, group int, handed fence.Record) (opened bool, err error) {
 	defer target.Kick()
 	g, err := target.Await(ctx)
 	if err != nil {
-		return err
+		return false, err
 	}
-	return g.Durably(ctx, func(conn *pgx.Conn) error { return fence.TakeOver(ctx, conn, group, handedAt, sequences) })
+	err = g.Durably(ctx, func(conn *pgx.Conn) error {
+		err := fence.TakeOver(ctx, conn, group, handed.Epoch, handed.Sequences)
+		if opened = err == nil; errors.Is(err, fence.ErrDeclined) {
+			return nil
+		}
+		return err
+	})
+	return opened, err
 }

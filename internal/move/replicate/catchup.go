@@ -6,18 +6,27 @@ import (
 	"time"
 
 	"github.com/jackc/pgx/v5"
+	"github.com/jackc/pgx/v5/pgxpool"
 
+	"cleave/internal/base/crashpoint"
 	"cleave/internal/store"
 )
 
 const catchUpLimit = 5 * time.Second
 
-// These begin and end a transaction on a shared connection. The second removes the stage, and whatever a table's code
-// may have left beside it.
-const (
-	asRelay          = `SET LOCAL session_replication_role = replica; SET LOCAL cleave.relay = on; SET LOCAL search_path = pg_catalog, pg_temp; `
-	discardTemporary = `DISCARD TEMP`
-)
+// asRelay runs a query of one value on a shared connection. The transaction is one message, so a caller that pauses holds no lock.
+// Its end removes the stage, and whatever a table's code may have left beside it.
+func asRelay(ctx context.Context, db *pgxpool.Pool, query string) (value string, err error) {
+	err = db.AcquireFunc(ctx, func(c *pgxpool.Conn) error {
+		results, err := c.Conn().PgConn().Exec(ctx, `SET LOCAL session_replication_role = replica; SET LOCAL cleave.relay = on;
+			SET LOCAL search_path = pg_catalog, pg_temp; `+query+`; DISCARD TEMP`).ReadAll()
+		if err == nil {
+			value = string(results[len(results)-2].Rows[0][0])
+		}
+		return err
+	})
+	return value, err
+}
 
 // CatchUp readies the follower for DDL that checks rows, such as a new constraint. It waits until the follower has what
 // the owner committed before the call, and deletes the stale rows of the given tables if they are being copied. So a
@@ -32,31 +41,31 @@ func CatchUp(ctx context.Context, group int, tables []string, owner, follower *s
 	if err != nil {
 		return err
 	}
+	limited, cancel := context.WithTimeout(ctx, catchUpLimit)
+	defer cancel()
+	if err := awaitRelay(limited, group, from, to); err != nil && limited.Err() == nil {
+		return err
+	}
+	crashpoint.Hit("ddl/caught-up")
+	_, err = asRelay(ctx, to, `SET LOCAL lock_timeout = '100ms'; `+byScan+`SELECT cleave.drop_stale_rows(`+arrayLiteral(tables)+`)`)
+	return err
+}
+
+func awaitRelay(ctx context.Context, group int, from, to *pgxpool.Pool) error {
 	var goal snapshot
 	if err := from.QueryRow(ctx, `SELECT pg_current_snapshot()::text`).Scan(&goal); err != nil {
 		return err
 	}
-	for behind, start := true, time.Now(); behind && time.Since(start) < catchUpLimit; {
+	for {
 		var applied snapshot
 		if err := to.QueryRow(ctx, `SELECT applied::text FROM cleave.streams WHERE group_id = $1`, group).Scan(&applied); err != nil {
 			return err
 		}
+		var behind bool
 		if err := from.QueryRow(ctx, fmt.Sprintf(`SELECT EXISTS (SELECT FROM cleave.outbox_%d WHERE %s AND NOT %s)`,
-			group, applied.unseen(), goal.unseen()), pgx.QueryExecModeExec).Scan(&behind); err != nil {
+			group, applied.unseen(), goal.unseen()), pgx.QueryExecModeExec).Scan(&behind); err != nil || !behind {
 			return err
 		}
-		if behind {
-			time.Sleep(batchEvery / 2)
-		}
+		time.Sleep(batchEvery / 2)
 	}
-	return pgx.BeginFunc(ctx, to, func(tx pgx.Tx) error {
-		_, err := tx.Exec(ctx, asRelay+`SET LOCAL lock_timeout = '100ms'; `+byScan)
-		if err == nil {
-			_, err = tx.Exec(ctx, `SELECT cleave.drop_stale_rows($1::text[]::regclass[])`, tables)
-		}
-		if err == nil {
-			_, err = tx.Exec(ctx, discardTemporary)
-		}
-		return err
-	})
 }

@@ -224,19 +224,27 @@ func (m *move) drain() {
 	})
 }
 
-// handOver is a flip that leaves the old mover running and starts no new one.
-func (m *move) handOver() {
+// raiseFence takes a flip as far as its last drain.
+func (m *move) raiseFence() (epoch, attempt int64) {
 	ctx, source := m.t.Context(), m.system(m.owner)
 	record, err := fence.Read(ctx, source, 1)
 	require.NoError(m.t, err)
-	attempt, err := fence.Hold(ctx, source, 1, record.Epoch, record.Peer)
+	attempt, err = fence.Hold(ctx, source, 1, record.Epoch, record.Peer)
 	require.NoError(m.t, err)
 	require.NoError(m.t, fence.Raise(ctx, source, 1, attempt, patience))
 	m.drain()
+	return record.Epoch, attempt
+}
+
+// handOver is a flip that leaves the old mover running and starts no new one.
+func (m *move) handOver() {
+	ctx, source := m.t.Context(), m.system(m.owner)
+	epoch, attempt := m.raiseFence()
+	require.Zero(m.t, m.prove().Differing)
 	sequences, err := fence.HandOver(ctx, source, 1, attempt)
 	require.NoError(m.t, err)
-	require.NoError(m.t, fence.TakeOver(ctx, m.system(m.follower), 1, record.Epoch, sequences))
-	require.NoError(m.t, fence.RetireCopy(ctx, source, 1, record.Epoch))
+	require.NoError(m.t, fence.TakeOver(ctx, m.system(m.follower), 1, epoch, sequences))
+	require.NoError(m.t, fence.RetireCopy(ctx, source, 1, epoch))
 	m.owner, m.follower = m.follower, m.owner
 }
 

@@ -87,10 +87,19 @@ func (s *session) readPressing() (doubts, error) { return s.queryDoubts(false) }
 func (s *session) queryDoubts(every bool) (doubts, error) {
 	var found [2]doubts
 	var both errgroup.Group
+	var apart []string
+	if tables := s.schema.Load(); tables != nil {
+		for _, t := range tables.bySource {
+			if t.filledApart() {
+				apart = append(apart, t.Name)
+			}
+		}
+	}
 	for i, in := range s.sides() {
 		both.Go(func() (err error) {
-			rows, _ := in.pool.Query(s.ctx, `SELECT $2::bool, relation, layout->>'name', stamp, pressing, of_rows, coalesce(pg_total_relation_size(relation), 0)
-				FROM cleave.doubts JOIN cleave.captured USING (relation) WHERE group_id = $1 AND (pressing OR $3) ORDER BY stamp`, s.group, in == s.to, every)
+			rows, _ := in.pool.Query(s.ctx, `SELECT $2::bool, relation, layout->>'name', stamp, urgent, of_rows, coalesce(pg_total_relation_size(relation), 0)
+				FROM cleave.doubts JOIN cleave.captured USING (relation), coalesce(pressing OR of_rows AND layout->>'name' = ANY ($4), false) urgent
+				WHERE group_id = $1 AND (urgent OR $3) ORDER BY stamp`, s.group, in == s.to, every, apart)
 			found[i], err = pgx.CollectRows(rows, pgx.RowToStructByPos[doubt])
 			return err
 		})

@@ -127,7 +127,8 @@ func (s *session) relay(then func(*batch) error) (err error) {
 	return nil
 }
 
-// beginBatch takes a snapshot of the source, and says whether it shows any change.
+// beginBatch takes a snapshot of the source, and says whether it shows any change. It locks the outbox first, since no snapshot shows
+// the entries that are dropped after it.
 func (s *session) beginBatch(checkTarget bool) (b *batch, changes bool, err error) {
 	var checking errgroup.Group
 	var targetStamp string
@@ -135,8 +136,9 @@ func (s *session) beginBatch(checkTarget bool) (b *batch, changes bool, err erro
 		checking.Go(func() (err error) { targetStamp, err = s.targetStamp(); return err })
 	}
 	row, err := lastRow(s.ctx, s.from.lead, fmt.Sprintf(`BEGIN ISOLATION LEVEL REPEATABLE READ READ ONLY; SET LOCAL enable_seqscan = off;
+		LOCK cleave.outbox_%d IN ACCESS SHARE MODE;
 		SELECT pg_current_snapshot(), pg_export_snapshot(), %s, entries, reloads FROM (%s) outbox`,
-		stampSQL(s.group), summarySQL(s.group, s.applied)))
+		s.group, stampSQL(s.group), summarySQL(s.group, s.applied)))
 	if err := cmp.Or(s.check(checking.Wait()), err); err != nil {
 		return nil, false, err
 	}

@@ -2,11 +2,11 @@ package replicate
 
 import (
 	"context"
+	"encoding/json"
 	"fmt"
 	"sync"
 	"time"
 
-	"github.com/jackc/pgx/v5"
 	"github.com/jackc/pgx/v5/pgxpool"
 
 	"cleave/internal/base/sleep"
@@ -70,16 +70,14 @@ func (s *session) claimRoom(need int64) (lack int64, err error) {
 // CapOutboxes returns the groups whose outboxes in a store are overfull and not being read. It empties those among them that
 // the last call returned, and has their tables copied again. A relay that was at work would have trimmed them in between.
 func CapOutboxes(ctx context.Context, db *pgxpool.Pool, last []int32) (overfull []int32, err error) {
-	err = pgx.BeginFunc(ctx, db, func(tx pgx.Tx) error {
-		_, err := tx.Exec(ctx, asRelay)
-		if err == nil {
-			err = tx.QueryRow(ctx, `SELECT ARRAY(SELECT group_id FROM cleave.captures
-				WHERE CASE WHEN cleave.epoch(group_id) > 0 THEN cleave.shed_outbox(group_id, coalesce(group_id = ANY ($1), false)) END)`, last).Scan(&overfull)
-		}
-		if err == nil {
-			_, err = tx.Exec(ctx, discardTemporary)
-		}
-		return err
-	})
+	listed, err := json.Marshal(last)
+	if err != nil {
+		return nil, err
+	}
+	found, err := asRelay(ctx, db, fmt.Sprintf(`SELECT to_json(ARRAY(SELECT group_id FROM cleave.captures
+		WHERE CASE WHEN cleave.epoch(group_id) > 0 THEN cleave.shed_outbox(group_id, to_jsonb(group_id) <@ '%s') END))`, listed))
+	if err == nil {
+		err = json.Unmarshal([]byte(found), &overfull)
+	}
 	return overfull, err
 }

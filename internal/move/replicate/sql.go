@@ -101,6 +101,9 @@ func (t *table) keyPart(key string, i int) string {
 	if len(t.Key) > 1 {
 		key = fmt.Sprintf(`(%s::text[])[%d]`, key, i+1)
 	}
+	if c := t.Key[i]; c.Collation != "" {
+		return fmt.Sprintf(`(%s::%s COLLATE %s)`, key, c.Type, c.Collation)
+	}
 	return key + "::" + t.Key[i].Type
 }
 
@@ -108,7 +111,7 @@ func (t *table) keyPart(key string, i int) string {
 // print differently, such as 1.0 and 1.00, count as different, so that no row belongs to two pieces.
 func (t *table) keyIn(keys string) string {
 	match := list(t.Key, " AND ", func(i int, c column) string {
-		return fmt.Sprintf(`t.%s::%s %s %s`, c.Name, c.Type, c.Equals, t.keyPart(`(c.key COLLATE "default")`, i))
+		return fmt.Sprintf(`t.%s::%s %s %s`, c.Name, c.Type, c.Equals, t.keyPart("c.key", i))
 	})
 	if !t.exact() {
 		match += ` AND c.key = ` + t.source.KeyText
@@ -119,7 +122,7 @@ func (t *table) keyIn(keys string) string {
 
 // keyInByScan is keyIn for a table whose indexes are suspended.
 func (t *table) keyInByScan(keys string) string {
-	if c := t.Key[0]; len(t.Key) == 1 && c.Exact && !c.Collated {
+	if c := t.Key[0]; len(t.Key) == 1 && c.Exact && c.Collation == "" {
 		return fmt.Sprintf(`t.%s::%s IN (SELECT key::%[2]s FROM %s c)`, c.Name, c.Type, keys)
 	}
 	return fmt.Sprintf(`EXISTS (SELECT FROM %s c WHERE c.key = %s)`, keys, t.source.KeyText)
@@ -134,7 +137,12 @@ func (t *table) keyAmong(keys []string) string {
 }
 
 // tally applies the net effect of a keyless table's changes. It continues a WITH list that defines changes (key, n).
+// A change that finds no row casts doubt on the table. A confined table's owner cannot note that, and leaves it for afterTally.
 func (t *table) tally() string {
+	doubts := `cleave.doubts (relation)`
+	if t.Confined {
+		doubts = stage + ` (n)`
+	}
 	return fmt.Sprintf(`,
 		net AS MATERIALIZED (
 			SELECT ARRAY[%[2]s] COLLATE "C" AS image, sum(n) AS n FROM (SELECT key::text[] AS f, n FROM changes OFFSET 0) c
@@ -146,7 +154,8 @@ func (t *table) tally() string {
 					FROM ONLY %[1]s t JOIN net ON net.image = %[3]s AND net.n < 0
 					WHERE EXISTS (SELECT FROM net WHERE n < 0)) alike
 				WHERE nth <= -n))
-			RETURNING 1)
+			RETURNING 1),
+		unfound AS (INSERT INTO %[5]s SELECT %[6]d WHERE (SELECT count(*) FROM gone) < (SELECT -sum(n) FROM net WHERE n < 0))
 		%[4]s; `,
 		t.relation(),
 		list(t.stored(), ", ", func(_ int, c column) string {
@@ -155,7 +164,15 @@ func (t *table) tally() string {
 			}
 			return fmt.Sprintf(`CASE WHEN cardinality(f) < %d THEN %s ELSE f[%[1]d] END`, c.Num, literal.Text(*c.Fill))
 		}),
-		t.image(), t.insertImages(`(SELECT image, generate_series(1, n) FROM net WHERE n > 0 AND (SELECT count(*) FROM gone) >= 0)`)) // so that the deletes come first
+		t.image(), t.insertImages(`(SELECT image, generate_series(1, n) FROM net WHERE n > 0 AND (SELECT count(*) FROM gone) >= 0)`), // so that the deletes come first
+		doubts, t.target.OID)
+}
+
+func (t *table) afterTally() string {
+	if !t.Confined {
+		return ""
+	}
+	return fmt.Sprintf(`WITH staged AS (%s) SELECT cleave.doubt(%d) FROM staged; `, unstage, t.target.OID)
 }
 
 func (t *table) tallyPiece(p piece) string {
@@ -164,7 +181,7 @@ func (t *table) tallyPiece(p piece) string {
 		counts[i] = fmt.Sprint(n)
 	}
 	return byScan + t.asOwner(t.target, fmt.Sprintf(`WITH changes (key, n) AS (SELECT * FROM unnest(%s::text[], %s::int[]))`,
-		arrayLiteral(p.keys), arrayLiteral(counts))+t.tally())
+		arrayLiteral(p.keys), arrayLiteral(counts))+t.tally()) + t.afterTally()
 }
 
 // settle uses up a table's parked changes. With a key, their rows are deleted, to be read again. With none, they are
@@ -178,7 +195,7 @@ func (t *table) settleSome(indexed bool, which string) string {
 			SELECT p.key, p.n FROM taken p
 			LEFT JOIN cleave.loads l ON l.relation = %[1]d
 			LEFT JOIN cleave.chunks c ON c.relation = %[1]d AND c.n = (TABLE firsts)[width_bucket(least(p.page / l.chunk_pages, l.chunks)::int, (TABLE firsts))]
-			WHERE pg_visible_in_snapshot(p.xid, c.snapshot) IS NOT TRUE)`, t.target.OID), "changes", t.tally())
+			WHERE pg_visible_in_snapshot(p.xid, c.snapshot) IS NOT TRUE)`, t.target.OID), "changes", t.tally()) + t.afterTally()
 	}
 	plan, stale := byScan, t.keyInByScan("stale")
 	if indexed {

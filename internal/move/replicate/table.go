@@ -26,10 +26,10 @@ type column struct {
 	Fill      *string // its value in the rows that are older than it
 
 	// For a column of the key:
-	Equals   string
-	Builtin  bool
-	Collated bool
-	Exact    bool // equal values print alike
+	Equals    string
+	Builtin   bool
+	Collation string // its index's
+	Exact     bool   // equal values print alike
 }
 
 type layout struct {
@@ -175,6 +175,13 @@ func differ(owner, follower layout) string {
 func (t *table) ends() [2]end { return [2]end{t.source, t.target} }
 
 func (t *table) keyless() bool { return len(t.Key) == 0 }
+
+// filledApart says that the rows which are older than a column have got another value in each store.
+func (t *table) filledApart() bool {
+	return slices.ContainsFunc(t.Columns, func(c column) bool {
+		return c.Fill != nil && slices.ContainsFunc(t.target.Layout.Columns, func(d column) bool { return c.Name == d.Name && d.Fill != nil && *c.Fill != *d.Fill })
+	})
+}
 
 // exact says that keys are equal only if their texts are.
 func (t *table) exact() bool {

@@ -91,10 +91,9 @@ type verifier struct {
 	pace    *throttle
 	sweeps  *semaphore.Weighted
 
-	mu        sync.Mutex
-	found     Report
-	differing []uint32 // the source's tables
-	reloads   []uint32 // last, because a table that is being copied cannot be compared
+	mu      sync.Mutex
+	found   Report
+	reloads []uint32 // the source's; they come last, because a table that is being copied cannot be compared
 }
 
 // verify settles the doubts that it is to heed, and compares the other tables too if it is to do everything.
@@ -142,18 +141,21 @@ func (s *session) latestSchema() (tables *schema, err error) {
 // record adds what a check finds in one of the source's tables to the report, and repairs that if it is to.
 func (v *verifier) record(ctx context.Context, relation uint32, check func(context.Context, uint32) (*finding, error)) error {
 	f, err := check(ctx, relation)
-	if err == nil && v.Repair && len(f.kinds) > 0 && f.byKey() {
-		err = v.during(ctx, func(s *session) error { return s.repairKeys(f) })
+	if err == nil && len(f.kinds) > 0 {
+		err = v.during(ctx, func(s *session) error {
+			if _, err := s.to.pool.Exec(s.ctx, `SELECT cleave.doubt($1)`, f.table.target.OID); err != nil || !v.Repair || !f.byKey() {
+				return err
+			}
+			return s.repairKeys(f)
+		})
 	}
 	if err != nil {
 		return err
 	}
 	v.mu.Lock()
 	defer v.mu.Unlock()
-	if v.found.add(f); len(f.kinds) > 0 {
-		if v.differing = append(v.differing, relation); !f.byKey() {
-			v.reloads = append(v.reloads, relation)
-		}
+	if v.found.add(f); len(f.kinds) > 0 && !f.byKey() {
+		v.reloads = append(v.reloads, relation)
 	}
 	return nil
 }
@@ -166,8 +168,8 @@ func (v *verifier) conclude(s *session) error {
 	if v.found.Differing == 0 {
 		return s.dropDoubts(v.doubted)
 	}
-	if _, err := s.from.pool.Exec(s.ctx, `SELECT cleave.doubt(r) FROM unnest($1::oid[]) r`, v.differing); err != nil || !v.Repair {
-		return err
+	if !v.Repair {
+		return nil
 	}
 	return cmp.Or(s.reloadTables(v.reloads), s.catchUp())
 }
@@ -329,9 +331,9 @@ func (f *finding) note(key, kind string) {
 // byKey says whether the finding names every row that must be read again.
 func (f *finding) byKey() bool { return !f.indexes && !f.table.keyless() && f.overflow == 0 }
 
-// repairKeys notes the differing keys in the source's outbox, so that the relay stays the target's only writer.
+// repairKeys notes the differing keys in the source's outbox, so that the relay stays the target's only writer. That is a write, which a flip waits for.
 func (s *session) repairKeys(f *finding) error {
-	_, err := s.from.pool.Exec(s.ctx, `SELECT cleave.open_table($2, $3, 'ROW EXCLUSIVE', true), cleave.note_change($1, $2, $4), cleave.carry_generated($2)`,
+	_, err := s.from.pool.Exec(s.ctx, `SELECT cleave.open_table($2, $3, 'ROW EXCLUSIVE', true), cleave.enter($1), cleave.note_change($1, $2, $4), cleave.carry_generated($2)`,
 		s.group, f.table.source.OID, f.table.source.Version, slices.Collect(maps.Keys(f.kinds)))
 	if sqlstate.Of(err) == tableChanged { // the keys may mean something else now
 		return s.reloadTables([]uint32{f.table.source.OID})

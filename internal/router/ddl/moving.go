@@ -154,7 +154,7 @@ func (d *Runner) blameFollower(r *state.Request, at *store.Store, err error) err
 	}
 	for _, rel := range r.Writes {
 		place := d.Tx.View.Place(rel.Root.Group)
-		if place.Peer != at.Name {
+		if place.Peer != at.Name && (place.Store == at || !mayKeepCopy(at) || failure.TableName == "") {
 			continue
 		}
 		if place.Store.Index > at.Index { // it has not had its turn

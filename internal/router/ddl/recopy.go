@@ -44,7 +44,7 @@ func failedByRows(err error) *pgconn.PgError {
 func (d *Runner) despiteCopies(p *txn.Participant, r *state.Request, run func() error) error {
 	tree, _ := r.Tree() // it has been parsed before
 	readsRows := r.HiddenDDL || tree.GetAlterTableStmt() != nil || tree.GetAlterDomainStmt() != nil || tree.GetIndexStmt() != nil || replicate.ChecksRows(tree)
-	if !readsRows || !d.follows(p.Store) {
+	if !readsRows || !d.follows(p.Store) && !mayKeepCopy(p.Store) {
 		return run()
 	}
 	for named := true; ; named = subjectOf(r, tree) == "" { // a second failure gives up all the partitions at once
@@ -78,6 +78,12 @@ func (d *Runner) despiteCopies(p *txn.Participant, r *state.Request, run func() 
 
 func (d *Runner) follows(at *store.Store) bool {
 	return slices.ContainsFunc(d.Tx.View.Seeded, func(owner *store.Store) bool { return slices.Contains(d.Tx.View.Followers(owner), at.Name) })
+}
+
+// mayKeepCopy says whether a store has followed a group. Its copy outlasts the move for a while.
+func mayKeepCopy(at *store.Store) bool {
+	g := at.Last()
+	return g != nil && slices.ContainsFunc(g.State.Authority, func(a store.Authority) bool { return a.State == store.Follower })
 }
 
 // subjectOf lists what the table that a statement changes may be, or nothing.

@@ -22,6 +22,8 @@ var (
 	ErrLost = errors.New("another process changed the group's state first")
 	// ErrWriters reports that the group's writers did not end in time. The fence is not up.
 	ErrWriters = errors.New("a transaction that wrote to the group is still open")
+	// ErrDeclined reports a target that will never open for this hand-over.
+	ErrDeclined = errors.New("the copy has changed since it was verified")
 	// ErrUnknown reports a group that the store has no record of.
 	ErrUnknown = errors.New("the store has no record of the group")
 )
@@ -158,7 +160,7 @@ func Rehearse(ctx context.Context, db DB, group int) error {
 	return err
 }
 
-// HandOver passes the point of no return, and returns the values of the group's sequences.
+// HandOver leaves the outcome to the target, and returns the values of the group's sequences.
 func HandOver(ctx context.Context, source DB, group int, attempt int64) (sequences json.RawMessage, err error) {
 	err = source.QueryRow(ctx, handOverSQL, group, attempt).Scan(&sequences)
 	if err == nil && sequences == nil {
@@ -167,17 +169,27 @@ func HandOver(ctx context.Context, source DB, group int, attempt int64) (sequenc
 	return sequences, err
 }
 
-// Reopen undoes a flip that has not passed the point of no return. Either way it returns a durable record.
+// Reopen undoes a flip that has not been handed over. Either way it returns a durable record.
 func Reopen(ctx context.Context, source DB, group int) (Record, error) {
 	return scanRecord(source.QueryRow(ctx, `SELECT group_id, epoch, state, peer, sequences, '' FROM cleave.reopen($1)`, group))
 }
 
-// TakeOver opens the target after a durable hand-over at the given epoch. It is safe to repeat at any later time.
+// TakeOver opens the target after a durable hand-over at the given epoch, or returns ErrDeclined. It is safe to repeat at any later time.
 func TakeOver(ctx context.Context, target DB, group int, handedAt int64, sequences json.RawMessage) error {
-	if _, err := target.Exec(ctx, takeOverSQL, group, handedAt+1, sequences); err != nil {
+	var opened bool
+	if err := target.QueryRow(ctx, takeOverSQL, group, handedAt+1, sequences).Scan(&opened); err != nil {
 		return fmt.Errorf("open the target: %w", err)
 	}
+	if !opened {
+		return ErrDeclined
+	}
 	return nil
+}
+
+// TakeBack reopens the source, once the target has durably declined. It is safe to repeat at any later time.
+func TakeBack(ctx context.Context, source DB, group int, handedAt int64) error {
+	_, err := source.Exec(ctx, `SELECT cleave.take_back($1, $2)`, group, handedAt)
+	return err
 }
 
 // RetireCopy guards the source's copy against reads, once the target has opened. It is safe to repeat at any later time.

@@ -64,7 +64,8 @@ CREATE TABLE cleave.authority (
     attempt   bigint NOT NULL DEFAULT 0,  -- the version at which the last flip began here
     evicting  boolean NOT NULL DEFAULT false, -- that flip fails the writers that it has waited for in vain
     sequences jsonb,                      -- their values at the fence, and then those that go with the hand-over
-    opened    bigint                      -- the transaction that last took the group over
+    opened    bigint,                     -- the transaction that last took the group over
+    declined  bigint                      -- the last epoch at which this store would not take it over
 );
 
 CREATE TABLE cleave.marks (

@@ -161,7 +161,7 @@ BEGIN
     PERFORM cleave.set_sequence(seqrelid, CASE WHEN seqincrement > 0 THEN seqmax ELSE seqmin END, true) FROM unnest(at_once);
 END $$;
 
--- fenced -> handed: the point of no return. Returns the values of the group's sequences, or null if it lost.
+-- fenced -> handed, from where the target decides. Returns the values of the group's sequences, or null if it lost.
 CREATE FUNCTION cleave.hand_over(grp int, of_attempt bigint) RETURNS jsonb LANGUAGE plpgsql
 SET search_path = pg_catalog, pg_temp SET plan_cache_mode = force_generic_plan SET jit = off AS $$
 DECLARE
@@ -222,33 +222,59 @@ BEGIN
     RETURN QUERY SELECT * FROM cleave.authority WHERE group_id = grp;
 END $$;
 
--- Ends the relay's open transactions on the group, and keeps new ones out until the caller's ends. After the last
--- drain such a transaction can only be a paused or deposed mover's.
-CREATE FUNCTION cleave.evict_relay(grp int) RETURNS void LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
+-- Ends the open transactions that may change the group's copy, and keeps new ones out until the caller's ends. After the last
+-- drain those are a migration's, or a paused or deposed mover's. It gives up on one that does not end, as a prepared one.
+CREATE FUNCTION cleave.evict_relay(grp int) RETURNS boolean LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
 BEGIN
-    WHILE NOT pg_try_advisory_xact_lock(1668050482, grp) LOOP
-        PERFORM cleave.end_holders(1668050482, grp, true), pg_sleep(0.001);
+    FOR try IN 1..100 LOOP
+        IF pg_try_advisory_xact_lock(1668050482, grp) THEN
+            RETURN true;
+        END IF;
+        PERFORM cleave.end_holders(1668050482, grp, true), pg_sleep(0.002);
     END LOOP;
+    RETURN false;
 END $$;
 
--- follower -> owner, for whoever has seen the durable hand-over. Only the winner sets the sequences. It always
--- writes, so the store has durably opened at that epoch, now or before, once the call has returned.
-CREATE FUNCTION cleave.take_over(grp int, new_epoch bigint, sequences jsonb) RETURNS void LANGUAGE plpgsql
+-- follower -> owner, for whoever has seen the durable hand-over: the point of no return. Only the winner sets the sequences. A store whose copy
+-- is not proved, with all who could change it shut out, declines that epoch for good, and returns false. It always writes, so either
+-- outcome is durable once the call has returned.
+CREATE FUNCTION cleave.take_over(grp int, new_epoch bigint, sequences jsonb) RETURNS boolean LANGUAGE plpgsql
 SET search_path = pg_catalog, pg_temp SET plan_cache_mode = force_generic_plan SET jit = off AS $$
+DECLARE
+    a cleave.authority;
 BEGIN
     PERFORM pg_logical_emit_message(true, 'cleave', '');
-    PERFORM FROM cleave.authority WHERE group_id = grp AND state = 'follower' AND epoch < new_epoch FOR UPDATE;
-    IF NOT FOUND THEN
-        RETURN;
+    SELECT * INTO a FROM cleave.authority WHERE group_id = grp AND state = 'follower' AND epoch < new_epoch FOR UPDATE;
+    IF NOT FOUND OR a.declined >= new_epoch THEN
+        RETURN NOT FOUND;
     END IF;
     IF cleave.epoch(grp) <> new_epoch THEN
-        PERFORM cleave.evict_relay(grp);
+        IF (CASE WHEN cleave.evict_relay(grp) THEN cleave.is_proved(grp) END) IS NOT TRUE THEN
+            UPDATE cleave.authority SET declined = new_epoch WHERE group_id = grp;
+            RETURN false;
+        END IF;
         PERFORM cleave.set_sequence(to_regclass(key), (value ->> 0)::bigint, (value ->> 1)::boolean) FROM jsonb_each(sequences);
         PERFORM cleave.set_sequence('cleave.last_opening', pg_current_xact_id()::text::bigint, true);
         PERFORM cleave.begin_feeds(grp), cleave.set_epoch(grp, new_epoch);
     END IF;
     UPDATE cleave.authority SET state = 'owner', epoch = new_epoch, sequences = NULL, opened = pg_current_xact_id()::text::bigint WHERE group_id = grp;
     PERFORM cleave.touch();
+    RETURN true;
+END $$;
+
+-- handed -> owner, once the target has declined. The sequences that cleave.close_sequences has used up go on where they were.
+CREATE FUNCTION cleave.take_back(grp int, at_epoch bigint) RETURNS void LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
+DECLARE
+    a cleave.authority;
+BEGIN
+    UPDATE cleave.authority SET state = 'fenced' WHERE group_id = grp AND state = 'handed' AND epoch = at_epoch RETURNING * INTO a;
+    IF FOUND THEN
+        PERFORM cleave.set_sequence(seqrelid, (value ->> 0)::bigint, (value ->> 1)::boolean) FROM jsonb_each(a.sequences),
+            LATERAL (SELECT * FROM pg_sequence WHERE seqrelid = to_regclass(key) OFFSET 0) q
+        WHERE cleave.epoch(grp) < 0 AND pg_sequence_last_value(seqrelid) = CASE WHEN seqincrement > 0 THEN seqmax ELSE seqmin END;
+        PERFORM cleave.reopen(grp);
+        PERFORM cleave.date_departure(grp);
+    END IF;
 END $$;
 
 -- handed -> follower, once the target has opened: guards the old copy against reads and uses up its sequences.
@@ -257,7 +283,7 @@ BEGIN
     UPDATE cleave.authority SET state = 'follower', epoch = epoch + 1 WHERE group_id = grp AND state = 'handed' AND epoch = at_epoch;
     IF FOUND THEN
         PERFORM cleave.set_epoch(grp, 0), cleave.end_feeds(grp), cleave.touch();
-        UPDATE cleave.departures SET version = (SELECT version FROM cleave.meta) WHERE group_id = grp AND version = 9223372036854775807;
+        PERFORM cleave.date_departure(grp);
         PERFORM pg_terminate_backend(pid) FROM cleave.lockers(grp) WHERE mode = 'RowShareLock'; -- in a statement that will end too late to be refused
         PERFORM cleave.exhaust_sequences();
         PERFORM cleave.flag_fences(), cleave.drop_plans_on(grp);
@@ -278,4 +304,4 @@ BEGIN
 END $$;
 
 REVOKE ALL ON FUNCTION cleave.set_epoch, cleave.enrol, cleave.hold, cleave.evict_writers, cleave.end_holders, cleave.fence, cleave.uncalled_value, cleave.sequence_values(int), cleave.hand_over,
-    cleave.rehearse_flip, cleave.rehearse_steps, cleave.is_drawn_from, cleave.any_stays, cleave.close_sequences, cleave.reopen, cleave.evict_relay, cleave.take_over, cleave.retire_copy, cleave.drop_plans, cleave.evict_readers FROM PUBLIC;
+    cleave.rehearse_flip, cleave.rehearse_steps, cleave.is_drawn_from, cleave.any_stays, cleave.close_sequences, cleave.reopen, cleave.evict_relay, cleave.take_over, cleave.take_back, cleave.retire_copy, cleave.drop_plans, cleave.evict_readers FROM PUBLIC;

@@ -19,6 +19,10 @@ BEGIN
         INTERSECT SELECT pid FROM pg_locks WHERE relation = ANY (leaving));
 END $$;
 
+CREATE FUNCTION cleave.date_departure(grp int) RETURNS void LANGUAGE sql SET search_path = pg_catalog, pg_temp AS $$
+    UPDATE cleave.departures SET version = (SELECT version FROM cleave.meta) WHERE group_id = grp AND version = 9223372036854775807
+$$;
+
 -- The relations that have left since a version, and those behind a fence, whose hand-over may be under way.
 CREATE FUNCTION cleave.departed(since bigint, backend bigint)
 RETURNS TABLE (relation oid, schema text, name text, is_sequence boolean, handed boolean, was_reading boolean)
@@ -90,4 +94,4 @@ BEGIN
     END IF;
 END $$;
 
-REVOKE ALL ON FUNCTION cleave.depart, cleave.departed FROM PUBLIC;
+REVOKE ALL ON FUNCTION cleave.depart, cleave.date_departure, cleave.departed FROM PUBLIC;

@@ -96,7 +96,7 @@ END $$;
 CREATE FUNCTION cleave.layout(rel oid, prior jsonb) RETURNS jsonb LANGUAGE plpgsql STABLE AS $$
 BEGIN
     RETURN (WITH key_index AS (
-            SELECT i.indexrelid, i.indclass, k.nums
+            SELECT i.indexrelid, i.indclass, i.indcollation, k.nums
             FROM pg_index i
             JOIN pg_class c ON c.oid = i.indexrelid AND c.relam = (SELECT oid FROM pg_am WHERE amname = 'btree')
             CROSS JOIN LATERAL (SELECT (i.indkey::int2[])[0:i.indnkeyatts - 1] AS nums) k
@@ -132,7 +132,7 @@ BEGIN
                 SELECT jsonb_agg(c.description || jsonb_build_object(
                     'equals', format('OPERATOR(%s.%s)', o.oprnamespace::regnamespace, o.oprname),
                     'builtin', c.typnamespace = 'pg_catalog'::regnamespace,
-                    'collated', c.attcollation <> 0,
+                    'collation', nullif(i.indcollation[k.n - 1], 0)::regcollation,
                     'exact', c.typtype = 'e' OR (
                         c.base = ANY ('{bool,int2,int4,int8,oid,uuid,bytea,date,timestamp,timestamptz,text,varchar}'::regtype[]::oid[])
                         AND coalesce((SELECT collisdeterministic FROM pg_collation WHERE oid = c.attcollation), true))) ORDER BY k.n)
@@ -298,15 +298,15 @@ RETURN cleave.switch_triggers(cleave.capture_triggers(rel), 'D');
 CREATE FUNCTION cleave.outbox_format(layout jsonb) RETURNS jsonb LANGUAGE sql IMMUTABLE
 RETURN jsonb_path_query_array(layout, '$.key[*].num') || jsonb_path_query_array(layout, '$.key[*].type');
 
--- Says whether a column that the outbox prints has stayed, and its text has come to mean something else. A layout from before
--- an upgrade may lack a field.
+-- Says whether a column that the outbox prints has stayed, and its text has come to mean something else, or a new one's fill is not
+-- printed as its values are. A layout from before an upgrade may lack a field.
 CREATE FUNCTION cleave.reprinted(latest jsonb, prior jsonb) RETURNS boolean LANGUAGE plpgsql IMMUTABLE SET search_path = pg_catalog, pg_temp AS $$
 BEGIN
     RETURN (SELECT EXISTS (
             SELECT FROM jsonb_array_elements(cleave.printed_columns(latest)) now
-            JOIN jsonb_array_elements(prior->'columns') was ON was->'num' = now->'num'
+            LEFT JOIN jsonb_array_elements(prior->'columns') was ON was->'num' = now->'num'
             WHERE was->'type' <> now->'type' OR was->'shape' <> now->'shape' OR NOT now->'labels' @> (was->'labels')
-                OR coalesce(was->>'print', '%s') <> coalesce(now->>'print', '%s')));
+                OR coalesce(was->>'print', '%s') <> coalesce(now->>'print', '%s') AND (was IS NOT NULL OR now->>'fill' IS NOT NULL)));
 END $$;
 
 -- Says whether the rows got a new column's value from something that differs between stores, such as now(). A router compares
@@ -402,7 +402,7 @@ BEGIN
     IF prior IS NULL THEN
         PERFORM cleave.doubt(rel);
     ELSIF cleave.changes_rows(latest, prior) THEN
-        PERFORM cleave.doubt_a_little(rel, refilled, true);
+        PERFORM cleave.doubt_a_little(rel, refilled OR cleave.is_pressing(latest, prior), true);
     END IF;
     IF cleave.outbox_format(latest) IS DISTINCT FROM cleave.outbox_format(prior) OR touched AND cleave.reprinted(latest, prior) OR refilled THEN
         PERFORM cleave.note_reload(rel);

@@ -9,7 +9,7 @@ BEGIN
         ARRAY(SELECT ROW(attnum, attname, atttypid, atttypmod, attcollation, attnotnull, attgenerated, atthasmissing, attmissingval)
             FROM pg_attribute WHERE attrelid = c.oid AND attnum > 0 ORDER BY attnum),
         ARRAY(SELECT ROW(adnum, adbin) FROM pg_attrdef WHERE adrelid = c.oid ORDER BY adnum),
-        ARRAY(SELECT ROW(indkey, indnkeyatts, indclass, indisunique, indisprimary, indisexclusion, indisvalid, indexprs, indpred)
+        ARRAY(SELECT ROW(indkey, indnkeyatts, indclass, indcollation, indisunique, indisprimary, indisexclusion, indisvalid, indexprs, indpred)
             FROM pg_index WHERE indrelid = c.oid ORDER BY (SELECT relname FROM pg_class WHERE oid = indexrelid)),
         ARRAY(SELECT ROW(contype, convalidated, conkey, conbin) FROM pg_constraint WHERE conrelid = c.oid),
         ARRAY(SELECT stxexprs::text FROM pg_statistic_ext WHERE stxrelid = c.oid AND stxnamespace <> 'cleave'::regnamespace),
@@ -34,6 +34,6 @@ BEGIN
     END IF;
     latest := (SELECT layout FROM cleave.captured WHERE relation = tables[1]);
     UPDATE cleave.captured SET version = nextval('cleave.stamps'), layout = jsonb_set(latest, '{name}', layout->'name') WHERE relation = ANY (tables[2:]) AND latest <> prior;
-    PERFORM cleave.doubt_a_little(rel, false, true) FROM unnest(tables[2:]) rel WHERE cleave.changes_rows(latest, prior);
+    PERFORM cleave.doubt_a_little(rel, cleave.is_pressing(latest, prior), true) FROM unnest(tables[2:]) rel WHERE cleave.changes_rows(latest, prior);
 END $$;
 REVOKE ALL ON FUNCTION cleave.capture_alike FROM PUBLIC;

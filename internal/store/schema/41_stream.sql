@@ -272,14 +272,15 @@ CREATE FUNCTION cleave.yield_to_ddl(backend int) RETURNS boolean LANGUAGE sql AS
     THEN pg_catalog.pg_cancel_backend(backend) ELSE false END
 $$;
 
--- Deletes the copied rows whose keys are parked. The keys stay, so the copy would have deleted those rows anyway.
+-- Deletes the copied rows whose keys are parked. The keys stay, and the load cannot go on to read them again before this has committed.
 CREATE FUNCTION cleave.drop_stale_rows(tables regclass[]) RETURNS void LANGUAGE plpgsql AS $$
 DECLARE
     c cleave.captured;
 BEGIN
     FOR c IN
-        SELECT k.* FROM cleave.captured k JOIN cleave.loads USING (relation)
-        WHERE k.layout->'key' <> 'null' AND (relation = ANY (tables::oid[]) OR pg_partition_root(relation) = ANY (tables))
+        SELECT k.* FROM cleave.captured k JOIN cleave.loads l USING (relation)
+        WHERE k.layout->'key' <> 'null' AND phase <> 'replay' AND (relation = ANY (tables::oid[]) OR pg_partition_root(relation) = ANY (tables))
+        FOR SHARE OF l
     LOOP
         PERFORM cleave.open_stage();
         INSERT INTO pg_temp.cleave_stage SELECT key FROM cleave.parked WHERE relation = c.relation;

@@ -42,6 +42,19 @@ CREATE FUNCTION cleave.doubt(rel oid) RETURNS void LANGUAGE sql SET search_path 
     INSERT INTO cleave.doubts (relation) VALUES (rel);
 $$;
 
+-- Says whether a follower may take over. The owner's fence cannot stop what changes a copy and is no write there. So whatever does that
+-- holds (1668050482, group), which a take-over shuts out, and leaves a load or a doubt.
+CREATE FUNCTION cleave.is_proved(grp int) RETURNS boolean LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
+BEGIN
+    RETURN NOT EXISTS (SELECT FROM cleave.loads WHERE group_id = grp)
+        AND NOT EXISTS (SELECT FROM cleave.doubts JOIN cleave.captured USING (relation) WHERE group_id = grp AND pressing);
+END $$;
+
+-- Says whether a flip must wait for a comparison after a change of layout that rewrote no row. With a key, the relay reads whole rows afresh under one
+-- layout, and only the table's name says where they go. With none, the outbox has rows of the old layout.
+CREATE FUNCTION cleave.is_pressing(latest jsonb, prior jsonb) RETURNS boolean LANGUAGE sql IMMUTABLE
+RETURN latest->'key' = 'null' OR latest->'name' <> prior->'name';
+
 -- Comes after DDL that has rewritten no row.
 CREATE FUNCTION cleave.doubt_a_little(rel oid, pressing boolean, of_rows boolean) RETURNS void LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
 BEGIN
@@ -115,5 +128,5 @@ BEGIN
     END LOOP;
 END $$;
 
-REVOKE ALL ON FUNCTION cleave.drop_doubts, cleave.doubt, cleave.doubt_a_little, cleave.doubt_new_indexes, cleave.forget_proofs, cleave.note_whole,
+REVOKE ALL ON FUNCTION cleave.drop_doubts, cleave.doubt, cleave.is_proved, cleave.doubt_a_little, cleave.doubt_new_indexes, cleave.forget_proofs, cleave.note_whole,
     cleave.require_stable_indexes, cleave.index_flaw FROM PUBLIC;

@@ -14,6 +14,19 @@ BEGIN
     END IF;
 END $$;
 
+-- Empties and returns a copy whose move has ended, ahead of the mover. No move begins, and no table changes groups, beside a schema change.
+CREATE FUNCTION cleave.give_up_discarded(rel regclass) RETURNS regclass LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
+BEGIN
+    PERFORM cleave.keep_steps_out();
+    IF NOT EXISTS (SELECT FROM cleave.placements_in(ARRAY[rel]) JOIN cleave.authority USING (group_id) WHERE state = 'follower' AND peer = '' AND kind <> 'S') THEN
+        RETURN NULL;
+    ELSIF current_setting('transaction_isolation') <> 'read committed' THEN -- the table may have come here since
+        RAISE serialization_failure USING MESSAGE = format('an old copy of %s has not been emptied yet', rel);
+    END IF;
+    PERFORM cleave.discard_rows(rel);
+    RETURN rel;
+END $$;
+
 -- Empties the copies of a table and of its heirs. Returns those that had rows.
 CREATE FUNCTION cleave.give_up(tbl oid) RETURNS text LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp SET client_min_messages = warning SET jit = off AS $$
 DECLARE
@@ -25,9 +38,12 @@ BEGIN
     FOR copy IN
         WITH RECURSIVE family (relation) AS (
             SELECT tbl UNION SELECT inhrelid FROM family JOIN pg_inherits ON inhparent = relation)
-        SELECT relation, (SELECT group_id FROM cleave.following f WHERE f.relation = family.relation) FROM family
+        SELECT relation, (SELECT group_id FROM cleave.following f WHERE f.relation = family.relation) FROM family WHERE pg_relation_size(relation) > 0
     LOOP
-        CONTINUE WHEN copy.group_id IS NULL OR pg_relation_size(copy.relation) = 0;
+        IF copy.group_id IS NULL THEN
+            emptied := concat_ws(chr(1), emptied, cleave.give_up_discarded(copy.relation));
+            CONTINUE;
+        END IF;
         PERFORM cleave.enter_for_ddl(ARRAY[copy.relation]);
         PERFORM cleave.refuse(copy.group_id) WHERE cleave.epoch(copy.group_id) <> 0; -- the snapshot may be older than a flip
         PERFORM cleave.discard_rows(copy.relation), cleave.restart_load(copy.group_id, copy.relation), cleave.doubt(copy.relation);
@@ -35,7 +51,7 @@ BEGIN
         emptied := concat_ws(chr(1), emptied, copy.relation::regclass);
     END LOOP;
     PERFORM set_config('session_replication_role', role, true), cleave.hush_capture(false);
-    RETURN emptied;
+    RETURN nullif(emptied, '');
 END $$;
 
 -- Does so for the first of these tables that exists.
@@ -44,7 +60,8 @@ CREATE FUNCTION cleave.give_up_copy(token text, names text) RETURNS text LANGUAG
     SELECT cleave.give_up((SELECT rel FROM string_to_table(names, chr(1)) WITH ORDINALITY t (name, n), to_regclass(name) rel WHERE rel IS NOT NULL ORDER BY n LIMIT 1));
 $$;
 
--- A function's DDL cannot be tried again, and the function might catch an error that only the copy's rows cause. So the copy gives way beforehand.
+-- A function's DDL cannot be tried again, and the function might catch an error that only the copy's rows cause. So the copy gives way beforehand,
+-- if the statement's role may alter the table.
 CREATE FUNCTION cleave.before_row_check() RETURNS event_trigger LANGUAGE plpgsql SECURITY DEFINER AS $$
 BEGIN
     IF EXISTS (SELECT FROM cleave.following) AND NOT cleave.is_hushed() AND NOT cleave.is_broadcast() AND cleave.serves_router() THEN
@@ -57,10 +74,11 @@ DECLARE
     stack      text := substring(cleave.call_stack() FROM 'function (?:cleave\.)?before_row_check[^\n]*\n(.*)');
     statements text := cleave.bare_words(substring(split_part(stack, E'"\nPL/pgSQL function ', 1) FROM '^SQL statement "(.*)'));
 BEGIN
-    PERFORM cleave.give_up(cleave.relation_on(path, m[2]))
+    PERFORM cleave.give_up(c.oid)
     FROM regexp_matches(statements, format('\m(alter\s+table|create\s+unique\s+index(?:\s+%1$s){0,4}\s+on)\s+(?:if\s+exists\s+)?(?:only\s+)?(%1$s(?:\s*\.\s*%1$s)?)([^;]*)',
-        '(?:"(?:[^"]|"")+"|[[:alpha:]_][\w$]*)'), 'gi') m
-    WHERE NOT cleave.runs_own_ddl(stack) AND m[1] || m[3] ~* '\m(not\s+null|check|unique|primary|references|exclude|validate|type|nextval)\M';
+        '(?:"(?:[^"]|"")+"|[[:alpha:]_][\w$]*)'), 'gi') m, LATERAL (SELECT oid, relowner FROM pg_class WHERE oid = cleave.relation_on(path, m[2]) OFFSET 0) c
+    WHERE pg_has_role(current_setting('cleave.actor')::jsonb ->> 'role', c.relowner, 'USAGE')
+        AND NOT cleave.runs_own_ddl(stack) AND m[1] || m[3] ~* '\m(not\s+null|check|unique|primary|references|exclude|validate|type|nextval)\M';
 END $$;
 
 -- Does nothing but in the tables' owner.
@@ -81,4 +99,4 @@ END $$;
 
 DO $$ BEGIN EXECUTE 'ALTER FUNCTION cleave.fills ' || cleave.pin_settings('{record}'); END $$;
 
-REVOKE ALL ON FUNCTION cleave.give_up, cleave.give_up_for_function FROM PUBLIC;
+REVOKE ALL ON FUNCTION cleave.give_up, cleave.give_up_discarded, cleave.give_up_for_function FROM PUBLIC;

@@ -58,6 +58,8 @@ BEGIN
     ALTER EVENT TRIGGER cleave_range_end ENABLE ALWAYS;
     CREATE EVENT TRIGGER cleave_detach ON ddl_command_start WHEN TAG IN ('ALTER TABLE') EXECUTE FUNCTION cleave.open_before_detach();
     ALTER EVENT TRIGGER cleave_detach ENABLE ALWAYS;
+    CREATE EVENT TRIGGER cleave_role ON ddl_command_start WHEN TAG IN ('ALTER TABLE', 'CREATE INDEX') EXECUTE FUNCTION cleave.note_actor();
+    ALTER EVENT TRIGGER cleave_role ENABLE ALWAYS;
     CREATE EVENT TRIGGER cleave_rows ON ddl_command_start WHEN TAG IN ('ALTER TABLE', 'CREATE INDEX') EXECUTE FUNCTION cleave.before_row_check();
     ALTER EVENT TRIGGER cleave_rows ENABLE ALWAYS;
     CREATE EVENT TRIGGER cleave_unopen ON ddl_command_end EXECUTE FUNCTION cleave.forget_after_ddl();
