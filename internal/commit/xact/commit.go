@@ -58,8 +58,6 @@ type Participant struct {
 	Store *store.Store
 	Conn  wire.Execer // in the participant's open transaction
 	Wrote []string    // the tables that it may have changed
-	// WasReplica says that it may have had session_replication_role set, even if it has not now.
-	WasReplica bool
 	// Release is called once, from any goroutine, before Commit returns. If the commit has failed, Conn may still be
 	// in a transaction or be broken.
 	Release func()
@@ -118,7 +116,7 @@ func (c *Committer) commit(ctx context.Context, participants []Participant, deci
 		}
 		return notApplied(err)
 	}
-	if err := each(t.participants, func(p *participant) error { return p.prepare(ctx, decider, c.marker) }); err != nil {
+	if err := each(t.participants, func(p *participant) error { return p.prepare(ctx, decider) }); err != nil {
 		t.abandon()
 		return notApplied(err)
 	}
@@ -211,7 +209,7 @@ type participant struct {
 	refused bool   // it is known not to be prepared
 }
 
-func (p *participant) prepare(ctx context.Context, decider *store.Store, marker *Marker) error {
+func (p *participant) prepare(ctx context.Context, decider *store.Store) error {
 	defer p.Release()
 	results, err := p.Conn.Exec(ctx, prepareQueries(p.gid, decider)...)
 	if err = CheckCommit(results, 1, err); err != nil {
@@ -222,11 +220,6 @@ func (p *participant) prepare(ctx context.Context, decider *store.Store, marker 
 		p.Rank.GID = p.gid
 	}
 	crashpoint.Hit("commit/preparing")
-	if p.WasReplica || string(results[0].Rows[0][1]) == "replica" {
-		if err := marker.Ensure(ctx, p.Store, []string{Unchecked}, decider.Name, p.gid.DecisionEpoch); err != nil {
-			return fmt.Errorf("mark store %s: %w", p.Store.Name, err)
-		}
-	}
 	return p.confirmNames(ctx)
 }
 

@@ -28,9 +28,6 @@ const (
 // locks or large objects. No table has this name.
 const NoTable = "-"
 
-// Unchecked is marked for a participant that may have written with the store's own foreign keys switched off.
-const Unchecked = "!"
-
 // Schema is marked, together with store.AllTables, for a participant that has run DDL. Every statement reads it.
 const Schema = "#"
 
@@ -59,7 +56,7 @@ func CrossedByName(state *store.State, table string) bool {
 		return table != Schema && slices.ContainsFunc(state.Marks[table], isDecider)
 	}
 	for name := range state.Marks {
-		if name != store.AllTables && name != NoTable && name != Unchecked && CrossedByName(state, name) {
+		if name != store.AllTables && name != NoTable && CrossedByName(state, name) {
 			return true
 		}
 	}

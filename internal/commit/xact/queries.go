@@ -110,8 +110,7 @@ func ExcludePrepared(decider *store.Store, tables []string) string {
 	return fmt.Sprintf(`SELECT pg_advisory_xact_lock(%d, k) FROM unnest('%s'::int[]) k`, preparedLockClass, lockKeys(setOf(decider), MaskOf(tables)))
 }
 
-var lockAndForceSQL = fmt.Sprintf(`SELECT pg_catalog.pg_current_xact_id(), pg_catalog.current_setting('session_replication_role'),
-	pg_catalog.pg_advisory_xact_lock($1), %s,
+var lockAndForceSQL = fmt.Sprintf(`SELECT pg_catalog.pg_current_xact_id(), pg_catalog.pg_advisory_xact_lock($1), %s,
 	(SELECT pg_catalog.count(pg_catalog.pg_advisory_xact_lock_shared(%d, k)) FROM pg_catalog.unnest($2::pg_catalog.int4[]) k)`, replicate, preparedLockClass)
 
 // prepareQueries returns the pipeline that prepares a participant. The participant keeps an advisory lock for barriers to wait on.

@@ -35,7 +35,6 @@ type plan struct {
 	enough    *statement              // tells whether they were enough
 	setters   []statement             // of the settings that the final statement reads
 	final     statement
-	condition string      // see Condition
 	fallible  bool        // a fetch may have a filter that isFallible
 	steady    *steadiness // nil if no policy needs it
 

@@ -66,8 +66,8 @@ func (c *compiler) noteValue(target origin, condition *pg.Node) {
 			its = want
 		}
 	case *pg.TypeCast:
-		if _, name := analyze.SplitName(n.TypeName.Names); n.TypeName.ArrayBounds == nil && find[*pg.ColumnRef](value) == nil {
-			its = family(name)
+		if find[*pg.ColumnRef](value) == nil && (want != "text" || bringsNoCollation(value)) {
+			its = familyOfCast(n)
 		}
 	}
 	if ref.GetColumnRef() != nil && want != "" && its == want && c.plainEquals() {
@@ -75,6 +75,21 @@ func (c *compiler) noteValue(target origin, condition *pg.Node) {
 			target.scan.values[target.column] = sql
 		}
 	}
+}
+
+func familyOfCast(n *pg.TypeCast) string {
+	if schema, name := analyze.SplitName(n.TypeName.Names); n.TypeName.ArrayBounds == nil && (schema == "" || schema == "pg_catalog") {
+		return family(name)
+	}
+	return ""
+}
+
+// bringsNoCollation says whether a value leaves a comparison its column's collation. That of a COLLATE or a domain outlasts a cast.
+func bringsNoCollation(value *pg.Node) bool {
+	if cast := value.GetTypeCast(); cast != nil {
+		return familyOfCast(cast) != "" && bringsNoCollation(cast.Arg)
+	}
+	return value.GetAConst() != nil || value.GetParamRef() != nil
 }
 
 // keyCount returns SQL for the number of values of a unique key that the scan asks for, or "" if it has no such bound.

@@ -25,13 +25,7 @@ type Probe struct {
 // ProbeFor returns the probe for a statement that reads one table, or nil if it has none or they have been of no use.
 // The statement returns one row at most, and no value in that row can make it fail.
 func ProbeFor(ctx context.Context, r Request) (*Probe, error) {
-	p, err := planForOneTable(ctx, &r, "probe", (*compiler).isPointRead, func(c *compiler, s *scan, p *plan) bool {
-		if len(s.values) != len(conjuncts(c.tree.GetSelectStmt().WhereClause)) || s.enforcedSQL() == "" {
-			return false
-		}
-		p.final = c.statement("SELECT (" + madeHereSQL("t.xmin") + " OR " + quietSQL("t.xmax") + ") AND " + s.enforcedSQL() + s.selection(nil))
-		return true
-	})
+	p, err := planProbe(ctx, &r)
 	if p == nil {
 		return nil, err
 	}
@@ -40,21 +34,16 @@ func ProbeFor(ctx context.Context, r Request) (*Probe, error) {
 
 func (p *plan) probeHolds(result wire.Result) bool {
 	holds := len(result.Rows) == 1 && isTrue(result)
-	p.noteUse(holds)
-	return holds
-}
-
-func (p *plan) noteUse(held bool) {
-	if !held {
+	if !holds {
 		p.misses.Add(1)
 	} else if p.misses.Load() != 0 {
 		p.misses.Store(0)
 	}
+	return holds
 }
 
-// planForOneTable returns a statement's plan of one kind, or nil if it has none that is of use. Suits judges the statement's
-// form. Write then judges its scan, and fills in the plan.
-func planForOneTable(ctx context.Context, r *Request, kind string, suits func(*compiler) bool, write func(*compiler, *scan, *plan) bool) (*plan, error) {
+// planProbe returns nil if a statement has no probe that is of use.
+func planProbe(ctx context.Context, r *Request) (*plan, error) {
 	if len(r.Query.Params) < r.Statement.Params {
 		return nil, nil
 	}
@@ -63,16 +52,16 @@ func planForOneTable(ctx context.Context, r *Request, kind string, suits func(*c
 	if r.generalize(); r.lists != nil {
 		return nil, nil
 	}
-	plans, key := plansOf(r.Statement.Plan), r.key()+kind
+	plans, key := plansOf(r.Statement.Plan), r.key()+"probe"
 	p, ok := plans.Get(key)
 	if !ok || time.Since(p.made) > p.lifetime() {
 		c := &compiler{Request: r, catalog: r.Cache.Catalog(), path: r.Statement.Path}
-		s, err := c.onlyScan(ctx, own, suits)
+		s, err := c.onlyScan(ctx, own)
 		if err != nil {
 			return nil, err
 		}
 		p = &plan{made: time.Now()}
-		if s == nil || !write(c, s, p) || c.err != nil || p.final.uses[c.number(clockParam)] {
+		if s == nil || !c.writeProbe(s, p) || c.err != nil || p.final.uses[c.number(clockParam)] {
 			p.misses.Store(maxMisses)
 		}
 		plans.Add(key, p)
@@ -83,9 +72,18 @@ func planForOneTable(ctx context.Context, r *Request, kind string, suits func(*c
 	return p, nil
 }
 
+// writeProbe says whether each of the statement's conditions gives a column its value, and those cover a unique key.
+func (c *compiler) writeProbe(s *scan, p *plan) bool {
+	if len(s.values) != len(conjuncts(c.tree.GetSelectStmt().WhereClause)) || s.enforcedSQL() == "" {
+		return false
+	}
+	p.final = c.statement("SELECT (" + madeHereSQL("t.xmin") + " OR " + quietSQL("t.xmax") + ") AND " + s.enforcedSQL() + s.selection(nil))
+	return true
+}
+
 // onlyScan reports a mistake in the statement from the client's own text.
-func (c *compiler) onlyScan(ctx context.Context, own wire.Query, suits func(*compiler) bool) (_ *scan, err error) {
-	if c.tree, err = parseStatement(c.Query.SQL); err != nil || !suits(c) {
+func (c *compiler) onlyScan(ctx context.Context, own wire.Query) (_ *scan, err error) {
+	if c.tree, err = parseStatement(c.Query.SQL); err != nil || !c.isPointRead() {
 		return nil, err
 	}
 	if _, err := c.Stores.ParamTypes(ctx, c.anyStore(), own); err != nil {

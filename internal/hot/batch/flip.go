@@ -4,7 +4,6 @@ import (
 	"slices"
 	"time"
 
-	"cleave/internal/commit/xact"
 	"cleave/internal/hot/queue"
 	"cleave/internal/hot/shape"
 	"cleave/internal/pg/wire"
@@ -55,7 +54,7 @@ func (s *Service) markAhead(tables map[*store.Store][]string, deciders []*store.
 	for at, names := range tables {
 		for _, decider := range deciders {
 			if at != decider {
-				s.Committer.Mark(s.Stores.Context(), at, append(sorted(names), xact.Unchecked), decider)
+				s.Committer.Mark(s.Stores.Context(), at, sorted(names), decider)
 			}
 		}
 	}

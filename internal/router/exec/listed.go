@@ -57,10 +57,7 @@ func (x *Executor) runListed(p *txn.Participant, r *state.Request) (tag string, 
 	}
 	mayFail := r.Alone && x.pointMemoOf(r).byKey && x.chooseAt(p, r, strategy.Listed) == strategy.Alone // and take no transaction with it
 	if (record.tame || mayFail) && record.pays() {
-		listing := &state.Listing{}
-		if listing.Query, err = x.listingFor(p, r); err != nil {
-			return "", err
-		}
+		listing := &state.Listing{Query: wire.Query{SQL: xact.ListingSQL}}
 		verdict := x.unlessMissed(p, r, listing, func() error { run(); return err })
 		if verdict == nil {
 			record.reruns.Store(0)
@@ -68,6 +65,9 @@ func (x *Executor) runListed(p *txn.Participant, r *state.Request) (tag string, 
 		}
 		if err != nil && p.Begun() {
 			return "", errMissedCommit
+		}
+		if err := x.confirmHarmless(p, r); err != nil {
+			return "", err
 		}
 		record.rest.Store(1<<min(record.reruns.Add(1), mostReruns) - 2)
 		passed = errors.Is(verdict, errMissedCommit)
@@ -108,12 +108,4 @@ func (x *Executor) unlessMissed(p *txn.Participant, r *state.Request, listing *s
 		return holds()
 	})
 	return verdict
-}
-
-// listingFor returns a query for the prepared participants that could change a read's answer.
-func (x *Executor) listingFor(p *txn.Participant, r *state.Request) (wire.Query, error) {
-	if keys := p.KeysToOwnRows(r.Plan); keys != nil {
-		return join.UnlessOwnChildren(x.Tx.Context(), x.aboutOneTable(p, r), xact.ListingSQL, keys)
-	}
-	return wire.Query{SQL: xact.ListingSQL}, nil
 }

@@ -130,10 +130,6 @@ func (x *Executor) RunAt(p *txn.Participant, r *state.Request) (string, error) {
 			if tag, done, err := x.runProbed(p, r); done {
 				return tag, err
 			}
-		case strategy.Conditional:
-			if tag, done, err := x.runConditionally(p, r); done {
-				return tag, err
-			}
 		case strategy.Listed:
 			return x.runListed(p, r)
 		default:

@@ -6,8 +6,8 @@ import (
 	"cleave/internal/commit/xact"
 	"cleave/internal/pg/sqlstate"
 	"cleave/internal/router/state"
+	"cleave/internal/router/strategy"
 	"cleave/internal/router/txn"
-	"cleave/internal/sql/analyze"
 	"cleave/internal/sql/catalog"
 	"cleave/internal/store"
 )
@@ -81,9 +81,11 @@ func (x *Executor) Watching(p *txn.Participant, r *state.Request, run func() (st
 		return tag, err
 	}
 	p.RetireBarrier()
-	harmless := err == nil && r.Kind == analyze.Select && !r.MayWrite && !r.Advisory && len(r.Locks)+len(r.Sequences) == 0 && r.Portal.Name == ""
-	if !harmless || !x.Out.Unsent(start) {
+	if err != nil || !strategy.LeavesNothing(r.Plan) || r.Portal.Name != "" || !x.Out.Unsent(start) {
 		return "", txn.ErrMarksChanged
+	}
+	if err := x.confirmHarmless(p, r); err != nil {
+		return "", err
 	}
 	if _, err := p.Store.Refresh(x.Tx.Context()); err != nil {
 		return "", err

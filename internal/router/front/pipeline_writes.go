@@ -49,9 +49,10 @@ type write struct {
 type leg struct {
 	*txn.Participant
 	steps   []*write
-	whole   state.Request // does all that they do
-	parents bool          // the store has parents for another leg's keys
-	reorder bool          // its steps have moved past an earlier leg's
+	plans   []*analyze.Plan // theirs, each once
+	whole   state.Request   // does all that they do
+	parents bool            // the store has parents for another leg's keys
+	reorder bool            // its steps have moved past an earlier leg's
 
 	untouched bool
 }
@@ -171,24 +172,16 @@ func (w *writes) add(r *state.Request, at *store.Store) {
 	l := w.legOf(at)
 	if l == nil {
 		l = &leg{Participant: w.s.Tx.Participant(at)}
-		l.whole.Plan = &analyze.Plan{Kind: r.Kind, MayWrite: true, Blind: true}
+		l.whole.Plan = &analyze.Plan{Kind: r.Kind, Blind: true, Version: r.Version}
 		w.legs = append(w.legs, l)
 	}
 	for _, later := range w.legs[slices.Index(w.legs, l)+1:] {
 		later.reorder = true
 	}
+	if !slices.Contains(l.plans, r.Plan) {
+		l.plans = append(l.plans, r.Plan)
+		l.whole.Absorb(r.Plan)
+	}
 	st := &write{Request: r, number: len(w.steps)}
 	w.steps, l.steps, w.mixed = append(w.steps, st), append(l.steps, st), w.mixed || !r.Blind
-	p := l.whole.Plan
-	p.Reads, p.Writes, p.Sequences = union(p.Reads, r.Reads), union(p.Writes, r.Writes), union(p.Sequences, r.Sequences)
-	p.Blind, p.State.Nextval = p.Blind && r.Blind, p.State.Nextval || r.State.Nextval
-}
-
-func union(all, more []*catalog.Relation) []*catalog.Relation {
-	for _, rel := range more {
-		if !slices.Contains(all, rel) {
-			all = append(all, rel)
-		}
-	}
-	return all
 }

@@ -21,9 +21,8 @@ const (
 	pipelinedWrite = harmless | timed | writing
 
 	// These may have to run twice, and wait for no barrier the first time.
-	optimistic  = harmless | timed | analyze.TimeOwn | analyze.Catches | analyze.Settings | analyze.SystemCatalog | analyze.BackendPID
-	conditional = harmless | timed | analyze.MayWrite | analyze.Notes | analyze.Locks | analyze.TimeOwn
-	ahead       = harmless | timed | writing | analyze.TimeOwn | analyze.Catches | analyze.Settings | analyze.Notifies | analyze.BackendPID
+	optimistic = harmless | timed | analyze.TimeOwn | analyze.Catches | analyze.Settings | analyze.SystemCatalog | analyze.BackendPID
+	ahead      = harmless | timed | writing | analyze.TimeOwn | analyze.Catches | analyze.Settings | analyze.Notifies | analyze.BackendPID
 
 	// A statement that overtakes deferred ones must show all that it could learn of them, or do to them.
 	transparent = harmless | timed | writing | analyze.TimeOwn | analyze.TimeCascades | analyze.Locks | analyze.Settings | analyze.Catches |
@@ -36,6 +35,11 @@ const (
 // OnlyReads says whether a statement that is a whole transaction needs no commit. PostgreSQL refuses such a LOCK.
 func OnlyReads(p *analyze.Plan) bool {
 	return p.Kind == analyze.Lock || len(p.Writes) == 0 && p.Only(alone) && !p.State.Nextval && !p.State.SetsSequences && !p.State.WritesInCast
+}
+
+// LeavesNothing says whether a read may run again with no rollback between.
+func LeavesNothing(p *analyze.Plan) bool {
+	return p.Kind == analyze.Select && p.Only(optimistic) && !p.State.Any()
 }
 
 // PlainRead says whether a statement reads one table, and needs nothing from the router but a connection.

@@ -17,7 +17,7 @@ import (
 // Strategy is a way to run a statement.
 type Strategy int
 
-// The strategies. Those up to Conditional are tries: one can still decline, having changed nothing.
+// The strategies. Those up to Optimistic are tries: one can still decline, having changed nothing.
 const (
 	_ Strategy = iota
 
@@ -25,7 +25,6 @@ const (
 	OnStandby       // a read, on a standby of its store
 	PipelinedReads  // in one pipeline with the client's next reads
 	Optimistic      // without the barrier, if the store then vouches for its row
-	Conditional     // without the barrier, if nobody else is at its row
 	Listed          // with the barrier's listing in its own flight
 
 	Refused   // as unsupported; the reason is the error's message
@@ -51,7 +50,7 @@ const (
 
 func (s Strategy) String() string {
 	return [...]string{
-		"none", "pipelined writes", "on a standby", "pipelined reads", "optimistic", "conditional", "listed", "refused", "own", "hidden DDL", "setting", "DDL", "maintenance",
+		"none", "pipelined writes", "on a standby", "pipelined reads", "optimistic", "listed", "refused", "own", "hidden DDL", "setting", "DDL", "maintenance",
 		"declare", "cursor", "routed", "lock across", "truncate across", "across", "ahead", "simple", "alone", "self-committing", "inside",
 	}[s]
 }
@@ -172,8 +171,6 @@ func (s *Statement) inOneStore() (Strategy, Reason) {
 		return PipelinedReads, "it is a plain read, and the client has sent more"
 	case s.Declined < Optimistic && s.mayBeOptimistic():
 		return Optimistic, "it reads one crossed table"
-	case s.Declined < Conditional && s.mayBeConditional():
-		return Conditional, "it changes or locks rows of one crossed table, and reads no other"
 	case s.Declined < Listed && s.mayBeListed():
 		return Listed, "it reads crossed tables, and can run twice"
 	case ReturnsRuleRows(s.Plan, s.Simple), s.Simple && s.Temporary && !s.Rewritten && s.Kind >= analyze.Insert && s.Kind <= analyze.Delete:
@@ -222,46 +219,16 @@ func mustWait(rel *catalog.Relation) bool {
 }
 
 func (s *Statement) mayBeOptimistic() bool {
-	return s.Kind == analyze.Select && len(s.Reads) == 1 && !s.KeepsSnapshot && !s.NoBarrier && !s.Portal && !s.RowLimit &&
-		xact.Crossed(s.Home.State, s.Reads[0].Qualified) && !xact.SchemaCrossed(s.Home.State) && s.Only(optimistic)
+	return len(s.Reads) == 1 && s.mayPrecedeBarrier() && xact.Crossed(s.Home.State, s.Reads[0].Qualified)
 }
 
 func (s *Statement) mayBeListed() bool {
-	return s.Kind == analyze.Select && s.Home.State != nil && len(txn.CrossedReads(s.Home.State, s.Plan)) > 0 && s.mayPrecedeBarrier() && s.Only(optimistic)
+	return s.mayPrecedeBarrier() && len(txn.CrossedReads(s.Home.State, s.Plan)) > 0
 }
 
 func (s *Statement) mayPrecedeBarrier() bool {
 	return s.Home.State != nil && len(s.Home.State.Marks) > 0 && !xact.SchemaCrossed(s.Home.State) && len(s.Rereads) == 0 &&
-		!s.KeepsSnapshot && !s.NoBarrier && !s.ChangedSchema && !s.Portal && !s.RowLimit && (!s.Simple || s.Params == 0) && !s.State.Any()
-}
-
-func (s *Statement) mayBeConditional() bool {
-	writes := (s.Kind == analyze.Update || s.Kind == analyze.Delete) && len(s.Writes) == 1 && len(s.Changes) == 1
-	locks := s.Kind == analyze.Select && len(s.Locks) == 1 && !s.MayWrite
-	if !writes && !locks || len(s.Reads) != 1 || len(s.Steady) > 0 || !s.mayPrecedeBarrier() || !s.Only(conditional) ||
-		s.Pinned || s.Rewritten && !s.Time.InText {
-		return false
-	}
-	table := s.Reads[0]
-	return xact.Crossed(s.Home.State, table.Qualified) && (locks || s.Writes[0] == table && changesOnlyItsRow(s.Changes[0]))
-}
-
-// changesOnlyItsRow says whether a change does nothing if it finds no row, and gives none of the store's own keys anything to look up.
-func changesOnlyItsRow(change analyze.Change) bool {
-	table := change.Table
-	uncounted := func(t *catalog.Trigger) bool {
-		return t.Events&(catalog.Update|catalog.Delete) != 0 && (t.Before || !t.Row)
-	} // it may skip its row
-	if table.HasRules || table.Children != nil || slices.ContainsFunc(table.Triggers, uncounted) {
-		return false
-	}
-	sets := func(c *catalog.Column) bool {
-		return !change.Deleted && (c.Generated || slices.Contains(change.Columns, c))
-	}
-	return !slices.ContainsFunc(table.ForeignKeys, func(key *catalog.ForeignKey) bool { return !key.StandIn && slices.ContainsFunc(key.ChildColumns, sets) }) &&
-		!slices.ContainsFunc(table.ReferencedBy, func(key *catalog.ForeignKey) bool {
-			return !key.StandIn && (change.Deleted || slices.ContainsFunc(key.ParentColumns, sets))
-		})
+		!s.KeepsSnapshot && !s.NoBarrier && !s.ChangedSchema && !s.Portal && !s.RowLimit && (!s.Simple || s.Params == 0) && LeavesNothing(s.Plan)
 }
 
 // mayNote says whether a key trigger may leave the router a note. The stores hear of a new one with the session's view,

@@ -143,23 +143,6 @@ func (tx *Tx) Missed(p *Participant, listing wire.Result, tables []string) (bool
 	return tx.cluster.barrier.Missed(tx.ctx, p.Store, prepared, tables)
 }
 
-// KeysToOwnRows returns the keys that the store has checked for every row of a read's one table, if the participant has
-// written a parent table of theirs, and any row that it has written is new.
-func (p *Participant) KeysToOwnRows(plan *analyze.Plan) (keys []*catalog.ForeignKey) {
-	if !p.begun || p.changed || p.obscure || len(plan.Reads) != 1 || xact.Crossed(p.Store.Last().State, xact.Unchecked) {
-		return nil
-	}
-	for _, key := range plan.Reads[0].ForeignKeys {
-		if !key.StandIn && key.Validated && !key.Disabled {
-			keys = append(keys, key)
-		}
-	}
-	if !slices.ContainsFunc(keys, func(key *catalog.ForeignKey) bool { return slices.Contains(p.written, key.Parent) }) {
-		return nil
-	}
-	return keys
-}
-
 // BarrierFor begins a barrier for each table. They are no participant's, so nothing retires them.
 func (tx *Tx) BarrierFor(tables []xact.Table) (wait func(context.Context) error) {
 	passages := make([]barrier.Passage, len(tables))

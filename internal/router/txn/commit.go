@@ -267,7 +267,7 @@ func (tx *Tx) commitWith(prepared []*Participant, decider *Participant, decide f
 		if len(wrote) == 0 {
 			wrote = []string{xact.NoTable}
 		}
-		participants[i] = xact.Participant{Store: p.Store, Conn: carrier{tx, p}, Wrote: wrote, Rank: p.Rank, WasReplica: tx.ChangedSettings || p.replica, Release: func() {
+		participants[i] = xact.Participant{Store: p.Store, Conn: carrier{tx, p}, Wrote: wrote, Rank: p.Rank, Release: func() {
 			if !tx.SettingsLast && p.conn.TxStatus == 'I' {
 				tx.Release(p)
 			}

@@ -31,8 +31,6 @@ type Effects struct {
 	planned     int64                      // the version of the catalog when it ran its first statement
 	serialReads map[*catalog.Relation]bool // what it has read under SERIALIZABLE
 
-	changed  bool     // it may have updated a row
-	replica  bool     // its code speaks of session_replication_role
 	declared bool     // it has run DECLARE ... WITH HOLD
 	queried  bool     // it has run a query of the client's
 	obscure  bool     // whose plan does not show all that it runs
@@ -77,8 +75,6 @@ func (tx *Tx) NoteUse(p *Participant, plan *analyze.Plan) {
 		p.noteUnseenWrite()
 	}
 	p.queried, p.obscure = p.queried || TakesSnapshot(plan.Kind), p.obscure || obscure || plan.State.WritesInCast
-	p.changed = p.changed || len(plan.Changes) > 0 || plan.MayWrite && plan.Kind != analyze.Insert
-	p.replica = p.replica || slices.Contains(plan.Settings, "session_replication_role")
 	p.Writer = p.Writer || plan.MayWrite || plan.Notifies
 	p.Drew = p.Drew || len(plan.Sequences) > 0 || plan.State.Nextval || plan.State.SetsSequences
 	p.Locker = p.Locker || len(plan.Locks) > 0 || plan.Advisory && !plan.SessionLock

@@ -294,21 +294,3 @@ func literalsOf(sql string) func(yield func(int, token) bool) {
 		}
 	}
 }
-
-// WithCondition puts a condition at the head of a statement's WHERE, which must be a list of ANDs. It returns "" if it finds none.
-func WithCondition(sql, condition string) string {
-	depth, previous := 0, ""
-	for t := next(sql, 0); t.kind != endToken; t = next(sql, t.end) {
-		text := sql[t.start:t.end]
-		switch {
-		case text == "(":
-			depth++
-		case text == ")":
-			depth--
-		case depth == 0 && strings.EqualFold(text, "where") && previous != "." && !strings.EqualFold(previous, "as"):
-			return sql[:t.end] + " " + condition + " AND " + sql[t.end:]
-		}
-		previous = text
-	}
-	return ""
-}

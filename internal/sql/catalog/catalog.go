@@ -166,7 +166,6 @@ type ForeignKey struct {
 	MatchFull                   bool
 	Deferrable, Deferred        bool
 	Validated                   bool
-	Disabled                    bool // one of its triggers is
 	StandIn                     bool // routers enforce it, or are about to
 	StandInID                   int  // what its notes call it
 }

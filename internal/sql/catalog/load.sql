@@ -116,8 +116,7 @@ SELECT json_build_object(
     SELECT k.oid::int8, conname AS name, conrelid::int8 AS childoid, confrelid::int8 AS parentoid,
         conkey AS childnumbers, confkey AS parentnumbers, coalesce(confdelsetcols, conkey) AS setnumbers,
         confdeltype AS ondelete, confupdtype AS onupdate, confmatchtype = 'f' AS matchfull,
-        condeferrable AS deferrable, condeferred AS deferred, convalidated AS validated,
-        k.oid IN (SELECT tgconstraint FROM pg_trigger WHERE tgenabled IN ('D', 'R')) AS disabled
+        condeferrable AS deferrable, condeferred AS deferred, convalidated AS validated
     FROM pg_constraint k JOIN app ON app.oid = conrelid
     WHERE contype = 'f' AND conparentid = 0 AND to_jsonb(k) ->> 'conenforced' IS DISTINCT FROM 'false') x),
 
