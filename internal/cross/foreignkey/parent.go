@@ -114,7 +114,12 @@ func (e *Enforcer) addRemovals(to *removals, rows [][][]byte) error {
 func (e *Enforcer) enqueue(runs []*removal) {
 	for _, r := range runs {
 		scattered := len(e.functions.removed[r.Key.StandInID]) > 1
-		e.schedule().Add(r.Event, func(ctx context.Context) error { return e.serve(ctx, r) }, len(r.old), scattered)
+		e.schedule().Add(r.Event, func(ctx context.Context) error {
+			if scattered { // PostgreSQL may have had a statement for each
+				e.queue.earlier = append(e.queue.earlier, operationsOf(e.queue.schedule.Reach())...)
+			}
+			return e.serve(ctx, r)
+		}, len(r.old), scattered)
 	}
 }
 

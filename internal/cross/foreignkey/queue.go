@@ -23,6 +23,7 @@ type queue struct {
 	key      *catalog.ForeignKey     // of the running job
 	acted    bool                    // its action has changed a row
 	watchers []watcher
+	earlier  []operation // of the client's statement, and of the jobs that have run
 }
 
 // watcher is an AFTER trigger that has fired, in the client's statement or in the action of a key.
@@ -49,6 +50,10 @@ func (e *Enforcer) schedule() *keyorder.Schedule[job] {
 	if e.queue.schedule == nil {
 		e.queue.schedule = keyorder.New[job](e.queue.changes, e.isDeferred)
 		e.queue.schedule.Succeeded(true)
+		e.queue.earlier = operationsOf(e.queue.schedule.Reach())
+		for _, c := range e.queue.changes {
+			e.queue.earlier = append(e.queue.earlier, operation{c.Table, c.Deleted})
+		}
 	}
 	return e.queue.schedule
 }
@@ -56,7 +61,9 @@ func (e *Enforcer) schedule() *keyorder.Schedule[job] {
 // orderMatters says whether all removed parents must be known before any is served.
 func (e *Enforcer) orderMatters(ctx context.Context, table *catalog.Relation) bool {
 	return e.schedule().Tangled() || slices.ContainsFunc(table.ReferencedBy, func(key *catalog.ForeignKey) bool {
-		return slices.ContainsFunc(e.affected(key, nil), func(t *catalog.Relation) bool { return e.watcherOf(ctx, t, true) != nil })
+		return slices.ContainsFunc(e.affected(key, nil), func(t *catalog.Relation) bool {
+			return e.watcherOf(ctx, t, true) != nil || seesStatement(t, true) != nil || seesStatement(t, false) != nil
+		})
 	})
 }
 
@@ -78,10 +85,24 @@ func (e *Enforcer) runNext(ctx context.Context) error {
 	if err := e.checkWatchers(ctx, schedule.Reach()); err != nil {
 		return err
 	}
+	if err := e.queue.noteOperations(schedule.Reach()); err != nil {
+		return err
+	}
 	if !e.queue.acted { // so it fired no row's trigger
 		e.queue.watchers = append(e.queue.watchers[:watchers], slices.DeleteFunc(e.queue.watchers[watchers:], func(w watcher) bool { return w.Row })...)
 	}
 	return errOrder(schedule.Succeeded(e.queue.acted))
+}
+
+// noteOperations follows a job. One that has changed no row has set off no further key.
+func (q *queue) noteOperations(reach []keyorder.Event) error {
+	if !q.acted {
+		reach = reach[:min(1, len(reach))]
+	}
+	own := operationsOf(reach)
+	err := refuseIfSplit(q.key, own, q.earlier)
+	q.earlier = append(q.earlier, slices.DeleteFunc(own, func(op operation) bool { return slices.Contains(q.earlier, op) })...)
+	return err
 }
 
 // checkWatchers refuses a job if an earlier AFTER trigger, which PostgreSQL fires later, could have told.

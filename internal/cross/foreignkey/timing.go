@@ -2,11 +2,14 @@ package foreignkey
 
 import (
 	"context"
+	"encoding/json"
 	"maps"
 	"slices"
 
+	"github.com/jackc/pgx/v5/pgconn"
 	pg "github.com/pganalyze/pg_query_go/v6"
 
+	"cleave/internal/pg/wire"
 	"cleave/internal/sql/catalog"
 )
 
@@ -16,6 +19,14 @@ type timing struct {
 	waiting  int             // keys in deferred
 	all      *bool           // whether all keys are deferred; nil until SET CONSTRAINTS ALL
 	named    map[uint32]bool // the same for the keys that have been named since
+	said     []setting       // of any constraint
+}
+
+// setting is what SET CONSTRAINTS has said of one name, or with none of all.
+type setting struct {
+	Name     string
+	Path     []string
+	Deferred bool
 }
 
 // check is a deferred check: of new children, or of parents removed from a relation.
@@ -100,12 +111,17 @@ func (e *Enforcer) SetConstraints(ctx context.Context, stmt *pg.ConstraintsSetSt
 	}
 	named := map[uint32]bool{}
 	if len(stmt.Constraints) == 0 {
-		e.all = &stmt.Deferred
+		e.all, e.said = &stmt.Deferred, []setting{{Deferred: stmt.Deferred}}
 	} else {
 		maps.Copy(named, e.named)
 	}
 	for _, node := range stmt.Constraints {
-		for _, key := range e.keysNamed(node.GetRangeVar(), path) {
+		s := setting{node.GetRangeVar().Relname, path, stmt.Deferred}
+		if schema := node.GetRangeVar().Schemaname; schema != "" {
+			s.Path = []string{schema}
+		}
+		e.said = append(e.said, s)
+		for _, key := range e.keysNamed(s) {
 			named[key.OID] = stmt.Deferred
 		}
 	}
@@ -114,13 +130,10 @@ func (e *Enforcer) SetConstraints(ctx context.Context, stmt *pg.ConstraintsSetSt
 }
 
 // keysNamed returns the foreign keys of that name in the first schema that has any.
-func (e *Enforcer) keysNamed(name *pg.RangeVar, path []string) (keys []*catalog.ForeignKey) {
-	if name.Schemaname != "" {
-		path = []string{name.Schemaname}
-	}
-	for _, schema := range path {
+func (e *Enforcer) keysNamed(s setting) (keys []*catalog.ForeignKey) {
+	for _, schema := range s.Path {
 		for _, key := range e.tx.Catalog().ForeignKeys {
-			if key.Name == name.Relname && key.Child.Schema == schema {
+			if key.Name == s.Name && key.Child.Schema == schema {
 				keys = append(keys, key)
 			}
 		}
@@ -129,6 +142,29 @@ func (e *Enforcer) keysNamed(name *pg.RangeVar, path []string) (keys []*catalog.
 		}
 	}
 	return keys
+}
+
+// FireDeferred returns the query that fires a store's deferred triggers as its commit would.
+func (e *Enforcer) FireDeferred() wire.Query {
+	said, _ := json.Marshal(append([]setting{}, e.said...)) // strings cannot fail
+	return wire.Text(`SELECT cleave.fire_deferred_triggers($1)`, string(said))
+}
+
+// BeforeTriggers runs the deferred checks ahead of deferred triggers. If one finds a violation, they all wait again.
+func (e *Enforcer) BeforeTriggers(ctx context.Context) (found *pgconn.PgError, _ error) {
+	before := e.timing
+	err := e.BeforeCommit(ctx)
+	if found = violation(err); found == nil {
+		return nil, err
+	}
+	e.timing = before
+	return found, nil
+}
+
+// ErrMended is for such a violation that has gone since. PostgreSQL finds it only if its check comes before that trigger.
+func ErrMended(found *pgconn.PgError) error {
+	return refusal("Write the row before the commit, or put the key's tables in one group.",
+		"the outcome depends on whether a deferred trigger fires before foreign key %q between stores is checked", found.ConstraintName)
 }
 
 // Savepoint follows a SAVEPOINT.

@@ -29,6 +29,13 @@ func (m *move) checkHidden(ctx context.Context) error {
 				"Put the key's tables in one group, or let the trigger look for the parent instead.")
 		}
 	}
+	crosses := func(k *catalog.ForeignKey) bool { return m.moves(k.Child) != m.moves(k.Parent) }
+	for _, parent := range m.Relations {
+		if t, table := foreignkey.SplitTrigger(parent, crosses); t != nil {
+			block("trigger", t.Name, fmt.Sprintf("It fires for a whole statement, and a delete from %s would reach %s in several.", parent, table),
+				"Put the two tables in one group, or make it a row trigger with no transition table.")
+		}
+	}
 	for _, f := range m.ownFunctions() {
 		switch plan := routine(f); {
 		case f.Result == "event_trigger" && m.target.Index != 0 && slices.ContainsFunc(tablesOf(plan), m.moves):

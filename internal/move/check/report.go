@@ -95,7 +95,7 @@ type BlockedError struct {
 func (e *BlockedError) Error() string {
 	const most = 5
 	var b strings.Builder
-	fmt.Fprintf(&b, "group %s cannot go to store %s yet:", e.Group, e.To)
+	fmt.Fprintf(&b, "group %s cannot go to store %s yet. These block it:", e.Group, e.To)
 	for _, f := range e.Findings[:min(len(e.Findings), most)] {
 		fmt.Fprintf(&b, "\n  %s", f)
 	}

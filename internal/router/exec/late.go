@@ -3,6 +3,9 @@ package exec
 import (
 	"slices"
 
+	"github.com/jackc/pgx/v5/pgconn"
+
+	"cleave/internal/cross/foreignkey"
 	"cleave/internal/pg/wire"
 	"cleave/internal/router/state"
 	"cleave/internal/router/strategy"
@@ -13,10 +16,27 @@ import (
 )
 
 // A deferred trigger runs inside COMMIT or PREPARE, after the commit's safeguards. There it could turn synchronous_commit off,
-// use what is another store's, or write a key that nobody would check. So one that may is fired beforehand. The rest are
-// left to the commit, because a trigger that is fired early can no longer defer a constraint.
+// use what is another store's, or write a key that nobody would check. So one that may is fired beforehand.
 
-var fireDeferred = wire.Query{SQL: `SELECT cleave.fire_deferred_triggers()`}
+// queueRoundHead goes ahead of a statement whose deferred triggers may defer something in turn. See cleave.head_round.
+func (x *Executor) queueRoundHead(p *txn.Participant, plan *analyze.Plan) {
+	tables := plan.Writes
+	if plan.Opaque || plan.SeenToWrite.Load() || plan.Unknown && plan.MayWrite {
+		tables = x.Tx.View.Catalog.Relations
+	}
+	defers := func(does *analyze.Plan) bool {
+		return does.Opaque || does.Unknown || slices.ContainsFunc(does.Writes, hasDeferrable)
+	}
+	if p.Begun() && slices.ContainsFunc(tables, func(rel *catalog.Relation) bool { return slices.ContainsFunc(x.LateTriggers(rel), defers) }) {
+		p.Conn().QueueSilent(&wire.Query{SQL: `SELECT cleave.head_round()`})
+	}
+}
+
+func hasDeferrable(rel *catalog.Relation) bool {
+	return strategy.HasDeferrableTrigger(rel) || slices.ContainsFunc(rel.Children, hasDeferrable) ||
+		slices.ContainsFunc(rel.UniqueKeys, func(key *catalog.UniqueKey) bool { return key.Deferrable }) ||
+		slices.ContainsFunc(slices.Concat(rel.ForeignKeys, rel.ReferencedBy), func(key *catalog.ForeignKey) bool { return key.Deferrable })
+}
 
 // firesLate says whether a statement may leave such a trigger pending. Those of a temporary table are in no catalog.
 func (x *Executor) firesLate(plan *analyze.Plan) bool {
@@ -46,30 +66,55 @@ func (x *Executor) readsLate(plan *analyze.Plan) bool {
 
 // runLateWork comes before a commit. It fires those triggers and checks every key, each of which can call for the other.
 func (x *Executor) runLateWork() error {
-	pending := func(p *txn.Participant) bool { return x.conns.Of(p).firesLate && p.Writer && p.Begun() }
-	for {
-		if err := x.Tx.AwaitBarrierForDeferred(); err != nil {
-			return err
-		}
-		for _, p := range x.Tx.Participants() {
-			if pending(p) {
-				if err := x.watchingScans(p, func() error { return x.fireLate(p) }); err != nil {
-					return err
-				}
-			}
-		}
-		if err := x.Keys.CheckKeysToCommit(); err != nil {
-			return err
-		}
-		if !slices.ContainsFunc(x.Tx.Participants(), pending) {
-			return x.Tx.AwaitBarrierForDeferred()
+	if err := x.Keys.CheckKeys(); err != nil {
+		return err
+	}
+	var violation *pgconn.PgError
+	if x.hasUnfired() && x.Keys.HasDeferred() {
+		var err error
+		if violation, err = x.Keys.Enforcer().BeforeTriggers(x.Tx.Context()); err != nil {
+			return x.Keys.AfterKeyChecks(err)
 		}
 	}
+	for x.hasUnfired() {
+		if err := x.fireAllLate(); err != nil {
+			return err
+		}
+	}
+	if err := x.Keys.AfterKeyChecks(x.Keys.CheckKeysToCommit()); err != nil {
+		return err
+	}
+	if violation != nil {
+		return foreignkey.ErrMended(violation)
+	}
+	return x.Tx.AwaitBarrierForDeferred()
+}
+
+func (x *Executor) mustFire(p *txn.Participant) bool {
+	return x.conns.Of(p).firesLate && p.Writer && p.Begun()
+}
+
+func (x *Executor) hasUnfired() bool {
+	return x.Keys.HasUnfired() || slices.ContainsFunc(x.Tx.Participants(), x.mustFire)
+}
+
+func (x *Executor) fireAllLate() error {
+	if err := x.Tx.AwaitBarrierForDeferred(); err != nil {
+		return err
+	}
+	for _, p := range x.Tx.Participants() {
+		if x.mustFire(p) {
+			if err := x.watchingScans(p, func() error { return x.fireLate(p) }); err != nil {
+				return err
+			}
+		}
+	}
+	return x.Keys.FireLate()
 }
 
 func (x *Executor) fireLate(p *txn.Participant) error {
 	x.conns.Of(p).firesLate = false
-	queries := append([]wire.Query{fireDeferred}, state.HideToken...)
+	queries := append([]wire.Query{x.Keys.Enforcer().FireDeferred()}, state.HideToken...)
 	if len(x.Tx.View.Seeded) > 1 {
 		queries = slices.Concat([]wire.Query{x.CountUses(x.conns.Of(p).ranOpaque)}, queries, []wire.Query{x.ConfirmUses()})
 	}

@@ -5,6 +5,7 @@ import (
 
 	pg "github.com/pganalyze/pg_query_go/v6"
 
+	"cleave/internal/pg/literal"
 	"cleave/internal/pg/sqlstate"
 	"cleave/internal/pg/wire"
 	"cleave/internal/router/state"
@@ -31,7 +32,8 @@ func (x *Executor) truncateAcross(homes []*store.Store, r *state.Request) (tag s
 		if r.Opaque {
 			p.NoteWrite(store.AllTables)
 		}
-		if _, err := x.Tx.Exec(p, x.Broadcasting()); err != nil {
+		hushed, err := x.Tx.Exec(p, x.Broadcasting(), wire.Text(`SELECT cleave.hush_placeholders($1, $2)`, x.Token(), literal.Array(x.placeholdersIn(at, r.Writes))))
+		if err != nil {
 			return "", err
 		}
 		if tag, err = x.RunInside(p, &share); sqlstate.Of(err) == sqlstate.StaleEpoch && x.keepsCopy(at, r) {
@@ -42,8 +44,9 @@ func (x *Executor) truncateAcross(homes []*store.Store, r *state.Request) (tag s
 			return "", err
 		}
 		x.Attempt.Heard = "ExecuteTruncateGuts" // "truncate cascades to ..."
+		wake := wire.Text(`SELECT cleave.wake_triggers($1, $2)`, x.Token(), string(hushed[1].Rows[0][0]))
 		// RESTART IDENTITY revives the sequences of placeholders.
-		if _, err := x.Tx.Exec(p, wire.Query{SQL: `SELECT cleave.reconcile()`}, wire.Query{SQL: `SET LOCAL cleave.ddl = ''`}); err != nil {
+		if _, err := x.Tx.Exec(p, append(slices.Clip(state.HideToken), wake, wire.Query{SQL: `SELECT cleave.reconcile()`}, wire.Query{SQL: `SET LOCAL cleave.ddl = ''`})...); err != nil {
 			return "", err
 		}
 		if r.RanAt = p; r.SessionState && i < len(homes)-1 { // what its triggers have left; AfterStatement looks in the last store
@@ -53,6 +56,16 @@ func (x *Executor) truncateAcross(homes []*store.Store, r *state.Request) (tag s
 		}
 	}
 	return tag, nil
+}
+
+// placeholdersIn names those of some tables that a store does not own, and their partitions.
+func (x *Executor) placeholdersIn(at *store.Store, tables []*catalog.Relation) (names []string) {
+	for _, rel := range tables {
+		if x.Tx.View.Place(rel.Group).Store != at {
+			names = append(append(names, rel.Qualified), x.placeholdersIn(at, rel.Children)...)
+		}
+	}
+	return names
 }
 
 // keepsCopy says whether a store follows the owner of a table that the statement writes.

@@ -28,6 +28,7 @@ func (x *Executor) noteNotifies(p *txn.Participant, r *state.Request) {
 // queueBeforeUses goes ahead of a statement.
 func (x *Executor) queueBeforeUses(p *txn.Participant, r *state.Request) {
 	x.noteNotifies(p, r)
+	x.queueRoundHead(p, r.Plan)
 	x.queueBeforeScans(p, r)
 	if x.DDL.HidesFromTeams(r) && (!r.Commits || !r.Alone) {
 		p.Conn().QueueSilent(new(wire.Text(`SELECT cleave.note_teams($1)`, x.Token())))
@@ -60,7 +61,7 @@ func (x *Executor) queueAfterUses(p *txn.Participant, r *state.Request) {
 		return
 	}
 	if !p.Begun() && len(r.Writes) > 0 { // it commits in this pipeline
-		p.Conn().QueueSilent(&fireDeferred)
+		p.Conn().QueueSilent(new(x.Keys.Enforcer().FireDeferred()))
 	}
 	if r.State.Resets || r.State.FreeSQL {
 		p.HideToken()

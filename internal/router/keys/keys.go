@@ -75,6 +75,7 @@ type keyChecks struct {
 	active  *foreignkey.Enforcer // nil until it is needed
 	checked bool                 // a check has gone to a store since AfterKeyChecks
 	late    bool                 // a deferred trigger may write a key as the transaction commits
+	unfired bool                 // it has yet to
 	catches bool                 // and may have a handler for its violation
 }
 
@@ -164,7 +165,9 @@ func (k *Checker) WatchLateWrites(plan *analyze.Plan) {
 	if plan.Opaque {
 		tables = k.Tx.View.Catalog.Relations
 	}
-	k.late = k.late || plan.Notes && slices.ContainsFunc(tables, strategy.HasDeferrableTrigger)
+	if k.Tx.OwnCatalog() != nil || plan.Notes && slices.ContainsFunc(tables, strategy.HasDeferrableTrigger) {
+		k.late, k.unfired = true, true
+	}
 	k.catches = k.catches || k.late && plan.Catches
 }
 
@@ -176,19 +179,27 @@ func (k *Checker) CheckKeys() error {
 	return nil
 }
 
-// CheckKeysToCommit comes before any participant is prepared or committed.
+// HasUnfired says whether a deferred trigger that may write a key is waiting.
+func (k *Checker) HasUnfired() bool { return k.unfired }
+
+// FireLate fires those, and acts on their notes.
+func (k *Checker) FireLate() error {
+	if k.unfired {
+		k.unfired = false
+		for _, p := range k.Tx.Begun() {
+			if _, err := k.Tx.Exec(p, append([]wire.Query{k.Enforcer().FireDeferred()}, state.HideToken...)...); err != nil {
+				return err
+			}
+		}
+		if err := k.FiredLate(); err != nil {
+			return err
+		}
+	}
+	return k.CheckKeys()
+}
+
+// CheckKeysToCommit follows those triggers, before any participant is prepared or committed.
 func (k *Checker) CheckKeysToCommit() error {
-	if err := k.CheckKeys(); err != nil {
-		return err
-	}
-	if k.late {
-		if err := k.RunEverywhere(state.Logged{Query: wire.Query{SQL: "SET CONSTRAINTS ALL IMMEDIATE"}}); err != nil {
-			return err
-		}
-		if err := k.Enforcer().Ran(k.Tx.Context(), &analyze.Plan{Catches: k.catches}); err != nil {
-			return err
-		}
-	}
 	if e := k.active; e != nil && (e.Pending() || e.Deferred()) {
 		return k.AfterKeyChecks(e.BeforeCommit(k.Tx.Context()))
 	}
@@ -280,7 +291,7 @@ func (k *Checker) UseOwnCatalog() error {
 		return err
 	}
 	k.Tx.UseCatalog(own)
-	k.late = true // the plans of its statements do not know the new keys
+	k.late, k.unfired = true, true // the plans of its statements do not know the new keys
 	return nil
 }
 

@@ -131,16 +131,17 @@ const (
 
 // Trigger is a trigger that is not disabled.
 type Trigger struct {
-	Name       string
-	Events     Event
-	Columns    []*Column // of UPDATE OF
-	Row        bool
-	Before     bool
-	Instead    bool
-	Deferrable bool
-	Function   *Function
-	Arguments  string // each with a comma after it
-	When       Dependencies
+	Name        string
+	Events      Event
+	Columns     []*Column // of UPDATE OF
+	Row         bool
+	Before      bool
+	Instead     bool
+	Deferrable  bool
+	Transitions bool // it has a transition table
+	Function    *Function
+	Arguments   string // each with a comma after it
+	When        Dependencies
 }
 
 // Action is what a foreign key does to the children of a parent that changes.

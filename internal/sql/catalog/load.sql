@@ -108,7 +108,7 @@ SELECT json_build_object(
     FROM pg_constraint JOIN app ON app.oid = conrelid WHERE contype = 'c') x),
 
 'Triggers', (SELECT json_agg(x ORDER BY x.name) FROM (
-    SELECT tgrelid::int8 AS relation, tgname AS name, tgtype AS type, tgattr::int2[] AS numbers,
+    SELECT tgrelid::int8 AS relation, tgname AS name, tgtype AS type, tgattr::int2[] AS numbers, num_nonnulls(tgoldtable, tgnewtable) > 0 AS transitions,
         tgdeferrable AS deferrable, tgfoid::int8 AS functionoid, tgqual::text AS tree, replace(encode(tgargs, 'escape'), chr(92) || '000', ',') AS arguments
     FROM trig JOIN app ON app.oid = tgrelid WHERE NOT tgisinternal AND NOT ours AND tgenabled <> 'D') x),
 

@@ -56,10 +56,4 @@ BEGIN
     END LOOP;
 END $$;
 
--- A commit would fire them unwatched. They run as the caller.
-CREATE FUNCTION cleave.fire_deferred_triggers() RETURNS void LANGUAGE plpgsql AS $$
-BEGIN
-    SET CONSTRAINTS ALL IMMEDIATE;
-END $$;
-
 REVOKE ALL ON FUNCTION cleave.is_being_altered FROM PUBLIC;

@@ -34,3 +34,23 @@ BEGIN
     PERFORM cleave.switch_triggers(ARRAY(SELECT oid FROM pg_trigger WHERE tgrelid = ANY (tables) AND tgname = 'cleave_guard'), 'A');
     PERFORM cleave.align_keys_of(tables);
 END $$;
+
+-- A store truncates the placeholders of its tables' children too, whose triggers are to fire only in their owner. This switches
+-- those off, and returns what cleave.wake_triggers needs before the statement ends.
+CREATE FUNCTION cleave.hush_placeholders(token text, tables text[]) RETURNS jsonb LANGUAGE plpgsql SECURITY DEFINER
+SET search_path = pg_catalog, pg_temp AS $$
+DECLARE
+    states jsonb;
+BEGIN
+    PERFORM cleave.require_token(token);
+    SELECT coalesce(jsonb_object_agg(t.oid, tgenabled), '{}') INTO states FROM pg_trigger t JOIN pg_proc f ON f.oid = tgfoid
+    WHERE tgrelid = ANY (tables::regclass[]) AND tgtype & 32 <> 0 AND pronamespace <> 'cleave'::regnamespace;
+    PERFORM cleave.switch_triggers(ARRAY(SELECT jsonb_object_keys(states)::oid), 'D');
+    RETURN states;
+END $$;
+
+CREATE FUNCTION cleave.wake_triggers(token text, states jsonb) RETURNS void LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
+BEGIN
+    PERFORM cleave.require_token(token);
+    PERFORM cleave.switch_triggers(ARRAY[key::oid], value::"char") FROM jsonb_each_text(states);
+END $$;

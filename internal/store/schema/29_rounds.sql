@@ -1,0 +1,77 @@
+-- A commit fires deferred triggers in rounds: what one round defers waits for the next. SET CONSTRAINTS ALL IMMEDIATE is the only way
+-- to fire them earlier, and would make immediate all that they queue. But it picks its events before it fires the first. So an event
+-- of cleave's heads each round, and gives the constraints their timing back.
+
+-- No row is ever committed.
+CREATE UNLOGGED TABLE cleave.rounds (heads boolean NOT NULL) WITH (vacuum_truncate = false);
+
+-- Returns the number of the transaction's next command that writes.
+CREATE FUNCTION cleave.mark_round(heads boolean) RETURNS bigint LANGUAGE plpgsql SECURITY DEFINER
+SET search_path = pg_catalog, pg_temp SET enable_seqscan = off AS $$
+DECLARE
+    place   tid;
+    command bigint;
+BEGIN
+    SET CONSTRAINTS cleave.head DEFERRED; -- or it would fire here, with this function's rights
+    INSERT INTO cleave.rounds VALUES (mark_round.heads) RETURNING ctid, cmin::text INTO place, command;
+    DELETE FROM cleave.rounds WHERE ctid = place;
+    RETURN command + 2;
+END $$;
+
+-- Comes before each statement that may defer a trigger which defers something in turn.
+CREATE FUNCTION cleave.head_round() RETURNS void LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
+BEGIN
+    IF current_setting('cleave.headed', true) IS DISTINCT FROM 'on' AND NOT current_setting('transaction_read_only')::boolean THEN
+        PERFORM cleave.mark_round(true), set_config('cleave.headed', 'on', true);
+    END IF;
+END $$;
+
+-- Timing lists the client's SET CONSTRAINTS, as foreignkey.Enforcer has them. This may fire triggers, so it runs as the caller.
+CREATE FUNCTION cleave.restore_timing(timing jsonb) RETURNS void LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
+DECLARE
+    immediate text := (
+        SELECT string_agg(format('%s.%I', connamespace::regnamespace, conname), ', ') FROM pg_constraint k
+        WHERE condeferrable AND has_schema_privilege(connamespace, 'USAGE') AND NOT pg_is_other_temp_schema(connamespace) AND NOT coalesce((
+            SELECT (said -> 'Deferred')::boolean FROM jsonb_array_elements(timing) WITH ORDINALITY t (said, n)
+            WHERE said ->> 'Name' = '' OR said ->> 'Name' = conname AND connamespace = (
+                SELECT s.oid FROM jsonb_array_elements_text(said -> 'Path') WITH ORDINALITY p (name, place) JOIN pg_namespace s ON nspname = name
+                WHERE EXISTS (SELECT FROM pg_constraint WHERE (conname, connamespace) = (k.conname, s.oid)) ORDER BY place LIMIT 1)
+            ORDER BY n DESC LIMIT 1), condeferred));
+BEGIN
+    SET CONSTRAINTS ALL DEFERRED;
+    IF immediate IS NOT NULL THEN
+        EXECUTE format('SET CONSTRAINTS %s IMMEDIATE', immediate);
+    END IF;
+END $$;
+
+CREATE FUNCTION cleave.begin_round() RETURNS trigger LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
+BEGIN
+    IF coalesce(current_setting('cleave.timing', true), '') = '' THEN -- the client or the commit has fired it
+        PERFORM set_config('cleave.headed', '', true);
+    ELSIF current_setting('cleave.round') = '' THEN
+        PERFORM cleave.restore_timing(current_setting('cleave.timing')::jsonb);
+        PERFORM set_config('cleave.round', cleave.mark_round(true)::text, true);
+    END IF;
+    RETURN NULL;
+END $$;
+
+CREATE CONSTRAINT TRIGGER head AFTER INSERT ON cleave.rounds INITIALLY DEFERRED FOR EACH ROW WHEN (NEW.heads) EXECUTE FUNCTION cleave.begin_round();
+ALTER TABLE cleave.rounds ENABLE ALWAYS TRIGGER head;
+
+-- Fires rounds until one has written nothing. A commit would fire them unwatched. They run as the caller, under its search_path.
+CREATE FUNCTION cleave.fire_deferred_triggers(timing jsonb) RETURNS void LANGUAGE plpgsql AS $$
+DECLARE
+    began pg_catalog.text;
+BEGIN
+    LOOP
+        PERFORM pg_catalog.set_config('cleave.timing', timing::pg_catalog.text, true), pg_catalog.set_config('cleave.round', '', true);
+        SET CONSTRAINTS ALL IMMEDIATE;
+        began := pg_catalog.current_setting('cleave.round');
+        IF began OPERATOR(pg_catalog.=) '' THEN
+            PERFORM cleave.restore_timing(timing); -- for what a cascade from another store may yet write
+            EXIT;
+        END IF;
+        EXIT WHEN cleave.mark_round(false) OPERATOR(pg_catalog.=) (began::bigint OPERATOR(pg_catalog.+) 2);
+    END LOOP;
+    PERFORM pg_catalog.set_config('cleave.timing', '', true);
+END $$;
