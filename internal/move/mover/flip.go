@@ -168,6 +168,9 @@ func (l *leg) preflight(ctx context.Context, asked Job) error {
 	if err := l.checkFlip(ctx, asked); err != nil {
 		return err
 	}
+	if name, err := fence.RunningSubscription(ctx, db, l.id); err != nil || name != "" {
+		return cmp.Or[error](err, &cutover.RefusalError{Err: fmt.Errorf("subscription %s still writes to the group in store %s; disable it first", name, l.owner.Name)})
+	}
 	return l.prove(ctx, asked)
 }
 

@@ -154,6 +154,12 @@ func Raise(ctx context.Context, source DB, group int, attempt int64, wait time.D
 	return err
 }
 
+// RunningSubscription names a subscription that keeps the fence from going up, if there is one.
+func RunningSubscription(ctx context.Context, source DB, group int) (name string, err error) {
+	err = source.QueryRow(ctx, `SELECT concat(cleave.running_subscription($1))`, group).Scan(&name)
+	return name, err
+}
+
 // Rehearse readies a connection for the steps of a stall. Raise undoes that for a large group, since it drops every plan.
 func Rehearse(ctx context.Context, db DB, group int) error {
 	_, err := db.Exec(ctx, `SELECT set_config('synchronous_commit', 'off', true), cleave.rehearse_flip($1)`, group)

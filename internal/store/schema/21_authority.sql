@@ -78,7 +78,7 @@ BEGIN
     PERFORM pg_advisory_xact_lock(1668050481, grp);
     PERFORM cleave.await_lockers(grp, statement_timestamp() + wait_ms * interval '1 ms', evicting) FROM cleave.authority WHERE group_id = grp AND attempt = of_attempt;
     UPDATE cleave.authority SET state = 'fenced'
-    WHERE group_id = grp AND state = 'holding' AND attempt = of_attempt RETURNING epoch INTO at_epoch;
+    WHERE group_id = grp AND state = 'holding' AND attempt = of_attempt AND cleave.running_subscription(grp) IS NULL RETURNING epoch INTO at_epoch;
     IF at_epoch IS NULL OR cleave.epoch(grp) <> at_epoch THEN
         RETURN false;
     END IF;

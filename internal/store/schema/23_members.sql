@@ -79,6 +79,9 @@ BEGIN
         RAISE feature_not_supported USING
             MESSAGE = format('table %s would pass to another store, and its publication would get no more changes', tbl),
             HINT = 'Take it out of the publication first, and then publish it in the store that owns it.';
+    ELSIF NOT cleave.owns(now) AND EXISTS (SELECT FROM pg_subscription_rel WHERE srrelid = tbl) THEN
+        RAISE feature_not_supported USING MESSAGE = format('table %s would pass to another store, and its subscription would stay in this one', tbl),
+            HINT = 'Drop the subscription first, and then subscribe in the store that owns it.';
     ELSIF cleave.owns(now) AND NOT EXISTS (SELECT FROM cleave.authority WHERE group_id = now AND peer <> '')
         AND (cleave.owns(was) OR NOT EXISTS (SELECT FROM pg_trigger WHERE tgrelid = tbl AND tgname = 'cleave_guard')) -- or it is new
         OR cleave.owns(now) AND (SELECT cleave.is_recent(d.xmin) FROM pg_class c JOIN pg_depend d ON (classid, objid, deptype) = ('pg_type'::regclass, reltype, 'i')

@@ -38,6 +38,10 @@ BEGIN
     CREATE EVENT TRIGGER cleave_publications ON ddl_command_end WHEN TAG IN ('CREATE PUBLICATION', 'ALTER PUBLICATION')
     EXECUTE FUNCTION cleave.guard_publications();
     ALTER EVENT TRIGGER cleave_publications ENABLE ALWAYS;
+    CREATE EVENT TRIGGER cleave_subscriptions ON ddl_command_end WHEN TAG IN ('CREATE SUBSCRIPTION', 'ALTER SUBSCRIPTION')
+    EXECUTE FUNCTION cleave.guard_subscriptions();
+    ALTER EVENT TRIGGER cleave_subscriptions ENABLE ALWAYS;
+    PERFORM cleave.adopt_subscriptions();
     CREATE EVENT TRIGGER cleave_standing ON ddl_command_end WHEN TAG IN ('CREATE TABLE', 'CREATE TABLE AS', 'SELECT INTO', 'ALTER TABLE',
         'CREATE SCHEMA', 'CREATE EXTENSION', 'ALTER EXTENSION', 'ALTER PUBLICATION', 'DROP PUBLICATION') EXECUTE FUNCTION cleave.follow_publications();
     ALTER EVENT TRIGGER cleave_standing ENABLE ALWAYS;
