@@ -27,9 +27,12 @@ var errSourceRewound = errors.New("the source has lost transactions that the tar
 func (s *session) relayLoop() {
 	retry := pauses(10*time.Millisecond, time.Second)
 	var trimmed time.Time
-	for s.throttle.awaitResume(s.ctx) == nil {
-		var pause time.Duration
+	for s.ctx.Err() == nil {
+		pause := batchEvery
 		err := s.inTurn(func() error {
+			if s.throttle.isPaused() { // a verification still runs batches, whose entries must be trimmed
+				return nil
+			}
 			if pause = batchEvery - time.Since(s.batched); pause > 0 && !s.outdated && !s.replaying() {
 				return nil
 			}

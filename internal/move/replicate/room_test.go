@@ -59,3 +59,21 @@ func TestAnOutboxOverItsCapIsDroppedAndItsTablesAreCopiedAgain(t *testing.T) {
 	m.run()
 	m.requireSame()
 }
+
+func TestABatchThatWaitsWhileTheOutboxIsDroppedReadsItsTablesAgain(t *testing.T) {
+	m := newMove(t, stockSchema, stockRows)
+	m.configure(m.owner, "cleave.outbox_cap", "1 kB")
+	m.follow()
+	m.stream.SetPaused(true)
+	m.drain()
+	m.write(`UPDATE stock SET qty = qty + 1 WHERE id < 100`)
+	dropping := m.inside(m.owner)
+	m.exec(dropping, `BEGIN; LOCK cleave.outbox_1`)
+	require.Equal(t, []string{"true"}, m.strings(dropping, `SELECT cleave.shed_outbox(1, true)::text`))
+	drained := make(chan error, 1)
+	go func() { drained <- m.stream.Drain(t.Context()) }()
+	m.await("the batch", func() bool { return m.number(m.owner.app, `SELECT count(*) FROM pg_locks WHERE NOT granted`) > 0 })
+	m.exec(dropping, `COMMIT`)
+	require.NoError(t, <-drained)
+	require.Equal(t, m.dump(m.owner), m.dump(m.follower))
+}
