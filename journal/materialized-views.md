@@ -17,4 +17,5 @@ Nobody declares one. It joins the group that it reads as that begins to move, so
 
 **One that spans stores** stays in the first store. The same change of kind lets a router refresh it by an `INSERT ... SELECT` across stores, on one cut and within that statement's limits.
 `CONCURRENTLY` deletes all rows and inserts them again, so readers do not wait, though it writes more than PostgreSQL's own would.
-PostgreSQL runs the query as the view's owner. Routers run a statement as their client, so only the owner may refresh such a view.
+PostgreSQL runs the query as the view's owner, and so does the router, by `SET LOCAL ROLE`. [That is no confinement](bugs/refresh-across-stores-runs-as-the-admin.md), so code that could gain by leaving the role is refused.
+A plain refresh ends with [a real one of the view from itself](bugs/refreshed-view-is-empty-for-an-older-snapshot.md), which freezes the rows.

@@ -47,7 +47,7 @@ func (m *move) checkMaterializedViews(ctx context.Context) error {
 		f := Finding{
 			Verdict: Costs, Kind: "materialized view", Subject: view.Qualified,
 			Detail: fmt.Sprintf("It needs %s, so a refresh is a join between stores, within the limits of those.", m.where(tables)),
-			Action: "Refresh it as its owner, by a statement of its own. Or put its tables in one group, which it then moves with.",
+			Action: "Refresh it by a statement of its own, and log in as its owner for that if it calls your functions. Or put its tables in one group, which it then moves with.",
 		}
 		refusal := "its query cannot be read"
 		if refill, err := m.analyzer.Get("INSERT INTO "+view.Qualified+" "+query, m.path); err == nil {

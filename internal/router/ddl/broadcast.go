@@ -169,7 +169,12 @@ func (b *broadcast) changeOther(p *txn.Participant) error {
 	if err != nil {
 		return err
 	}
-	elsewhere.SQL = cmp.Or(b.valued, elsewhere.SQL)
+	if elsewhere.SQL = cmp.Or(b.valued, elsewhere.SQL); b.r.Kind == analyze.DDL && b.r.Inner != 0 && b.r.SystemCatalog {
+		tree, _ := analyze.Statement{SQL: elsewhere.SQL}.Tree() // the first store has run it
+		if elsewhere.SQL, err = analyze.Print(withoutRows(analyze.AsCreateTableAs(tree))); err != nil {
+			return err
+		}
+	}
 	queries := []wire.Query{elsewhere}
 	if tree, _ := b.r.Tree(); tree.GetCreateFunctionStmt() != nil && b.HasTemporary() { // which its body may name
 		queries = []wire.Query{{SQL: `SET LOCAL check_function_bodies = off`}, elsewhere}

@@ -14,6 +14,7 @@ import (
 	"cleave/internal/router/clock"
 	"cleave/internal/router/keys"
 	"cleave/internal/router/sequences"
+	"cleave/internal/router/settings"
 	"cleave/internal/router/state"
 	"cleave/internal/router/txn"
 	"cleave/internal/sql/analyze"
@@ -32,6 +33,7 @@ type Runner struct {
 	*state.Session
 
 	executor   Executor
+	settings   *settings.Keeper
 	sequences  *sequences.Tracker
 	roleWrites state.ByStore[string] // what cleave.role_writes gave after the participant's last DDL
 	keys       *keys.Checker
@@ -40,6 +42,8 @@ type Runner struct {
 
 	listed   *foreignkey.SchemaChange // the last to have listed the keys between stores
 	listedIn time.Time                // the start of its transaction
+
+	born births // of a function's DDL
 
 	finalized []*store.Store // where the partition that a FINALIZE names is detached already
 }
@@ -56,8 +60,8 @@ type Executor interface {
 }
 
 // New returns a session's.
-func New(s *state.Session, x Executor, k *keys.Checker, seq *sequences.Tracker, c *clock.Clock) *Runner {
-	return &Runner{Session: s, executor: x, keys: k, sequences: seq, clock: c, roleWrites: state.NewByStore[string](s), stale: state.NewByStore[[]string](s)}
+func New(s *state.Session, x Executor, keeper *settings.Keeper, k *keys.Checker, seq *sequences.Tracker, c *clock.Clock) *Runner {
+	return &Runner{Session: s, executor: x, settings: keeper, keys: k, sequences: seq, clock: c, roleWrites: state.NewByStore[string](s), stale: state.NewByStore[[]string](s)}
 }
 
 // Dropped implements state.Part.

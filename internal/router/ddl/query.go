@@ -7,6 +7,7 @@ import (
 	"github.com/jackc/pgx/v5"
 	pg "github.com/pganalyze/pg_query_go/v6"
 
+	"cleave/internal/cross/foreignkey"
 	"cleave/internal/pg/sqlstate"
 	"cleave/internal/pg/wire"
 	"cleave/internal/router/state"
@@ -32,8 +33,16 @@ func (d *Runner) createFromQuery(stores []*store.Store, r *state.Request) (strin
 		return "", err
 	}
 	wantsRows := !create.Into.SkipData && !exists
-	create.Into.SkipData = true
-	empty, err := d.derive(r, &pg.Node{Node: &pg.Node_CreateTableAsStmt{CreateTableAsStmt: create}})
+	if wantsRows && r.SystemCatalog { // where the second step would find the new relation
+		if len(r.Reads)+len(r.Writes)+len(r.Sequences) == 0 && !r.Opaque {
+			return d.broadcast(stores, r, foreignkey.NoSchemaChange(d.Token()))
+		} else if slices.ContainsFunc(analyze.Find[*pg.RangeVar](create.Query), listsRelations) {
+			e := sqlstate.Errorf(sqlstate.Unsupported, "once the database is split, a relation cannot be made from both tables and the catalog of them")
+			e.Hint = "Make a table of the catalog's rows first."
+			return "", e
+		}
+	}
+	empty, err := d.derive(r, withoutRows(create))
 	if err != nil {
 		return "", err
 	}
@@ -48,6 +57,17 @@ func (d *Runner) createFromQuery(stores []*store.Store, r *state.Request) (strin
 	}
 	rows, err := d.fillNew(r, create)
 	return "SELECT " + rows, err
+}
+
+func listsRelations(name *pg.RangeVar) bool {
+	return name.Schemaname == "information_schema" ||
+		slices.Contains([]string{"pg_class", "pg_tables", "pg_matviews", "pg_attribute", "pg_type", "pg_depend", "pg_index", "pg_rewrite"}, name.Relname)
+}
+
+// withoutRows returns a statement that makes a relation from a query as one that leaves it empty.
+func withoutRows(create *pg.CreateTableAsStmt) *pg.Node {
+	create.Into.SkipData = true
+	return &pg.Node{Node: &pg.Node_CreateTableAsStmt{CreateTableAsStmt: create}}
 }
 
 // checkNewName says whether the relation exists already. It refuses a name that the query could take for another's.

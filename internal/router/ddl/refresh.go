@@ -5,9 +5,11 @@ import (
 	"slices"
 	"strconv"
 
+	"cleave/internal/pg/literal"
 	"cleave/internal/pg/sqlstate"
 	"cleave/internal/pg/wire"
 	"cleave/internal/router/state"
+	"cleave/internal/router/txn"
 	"cleave/internal/sql/analyze"
 	"cleave/internal/sql/catalog"
 )
@@ -50,25 +52,68 @@ func (d *Runner) RefreshAcross(r *state.Request) (string, error) {
 		_, err := d.Tx.Exec(p, r.Query)
 		return refreshed, err
 	}
-	begin := wire.Text(`SELECT cleave.begin_refill($1, $2, current_user, $3)`, d.Token(), view.Qualified, strconv.FormatBool(refresh.Concurrent))
-	queries := []wire.Query{{SQL: `REFRESH MATERIALIZED VIEW ` + view.Qualified + ` WITH NO DATA`, Once: true}, begin}
-	if refresh.Concurrent {
-		queries = []wire.Query{begin, {SQL: `DELETE FROM ` + view.Qualified, Once: true}}
+	if r.SessionState || r.Temp || r.HiddenListen {
+		return "", sqlstate.Errorf(sqlstate.Unsupported, "materialized view %s reads another store, and its query may change the session", view)
 	}
-	results, err := d.Tx.Exec(p, append(queries, restrictPath, wire.Text(`SELECT cleave.query_of($1)`, view.Qualified))...)
+	return refreshed, d.refill(p, view.Qualified, refresh.Concurrent)
+}
+
+func (d *Runner) refill(p *txn.Participant, view string, concurrent bool) error {
+	gently := strconv.FormatBool(concurrent)
+	queries := []wire.Query{
+		{SQL: `REFRESH MATERIALIZED VIEW ` + view + ` WITH NO DATA`, Once: true},
+		wire.Text(`SELECT cleave.begin_refill($1, $2, $3, current_user, $4), current_user, pg_catalog.current_setting('role')`, d.Token(), view, d.Login.User, gently),
+	}
+	if concurrent {
+		queries = queries[1:]
+	}
+	results, err := d.Tx.Exec(p, queries...)
 	if err != nil {
-		return "", err
+		return err
+	}
+	row := results[len(results)-1].Rows[0]
+	owner, caller, role := string(row[0]), string(row[1]), string(row[2])
+	if owner != caller {
+		err = d.takeRole(owner)
+	}
+	if err == nil && concurrent {
+		_, err = d.Tx.Exec(p, wire.Query{SQL: `DELETE FROM ` + view, Once: true})
+	}
+	if err == nil {
+		err = d.insertQueryOf(p, view)
+	}
+	if err == nil && owner != caller {
+		err = d.takeRole(role)
+	}
+	if err == nil {
+		_, err = d.Tx.Exec(p, wire.Text(`SELECT cleave.end_refill($1, $2, $3, $4)`, d.Token(), view, d.Login.User, gently))
+	}
+	return err
+}
+
+func (d *Runner) takeRole(role string) error {
+	setting := &state.Request{Simple: true}
+	if err := d.Rewrite(setting, wire.Query{SQL: `SET LOCAL ROLE ` + literal.Text(role), Once: true}); err != nil {
+		return err
+	}
+	_, err := d.settings.Set(setting, d.executor.RunInside)
+	return err
+}
+
+func (d *Runner) insertQueryOf(p *txn.Participant, view string) error {
+	results, err := d.Tx.Exec(p, restrictPath, wire.Text(`SELECT cleave.query_of($1)`, view))
+	if err != nil {
+		return err
 	}
 	filling := &state.Request{Simple: true}
-	if err := d.Rewrite(filling, wire.Query{SQL: `INSERT INTO ` + view.Qualified + ` ` + string(results[3].Rows[0][0]), Once: true}); err != nil {
-		return "", err
+	if err := d.Rewrite(filling, wire.Query{SQL: `INSERT INTO ` + view + ` ` + string(results[1].Rows[0][0]), Once: true}); err != nil {
+		return err
 	}
 	if _, err := d.runDerived(filling); err != nil {
-		return "", err
+		return err
 	}
-	_, err = d.Tx.Exec(p, wire.Text(`SELECT cleave.end_refill($1, $2)`, d.Token(), view.Qualified),
-		wire.Query{SQL: `SELECT pg_catalog.set_config('search_path', $1, true)`, Params: results[2].Rows[0][:1]})
-	return refreshed, err
+	_, err = d.Tx.Exec(p, wire.Query{SQL: `SELECT pg_catalog.set_config('search_path', $1, true)`, Params: results[0].Rows[0][:1]})
+	return err
 }
 
 // runDerived runs a statement that fills a relation.

@@ -6,7 +6,6 @@ import (
 	"slices"
 
 	"github.com/jackc/pgx/v5/pgconn"
-	pg "github.com/pganalyze/pg_query_go/v6"
 
 	"cleave/internal/cross/foreignkey"
 	"cleave/internal/pg/sqlstate"
@@ -26,6 +25,7 @@ func (d *Runner) replayHidden(origin *txn.Participant) error {
 		return err
 	}
 	keys := foreignkey.NoSchemaChange(d.Token())
+	d.born = births{}
 	for _, at := range stores {
 		p := d.Tx.Participant(at)
 		p.Writer = true
@@ -42,9 +42,8 @@ func (d *Runner) replayHidden(origin *txn.Participant) error {
 			return err
 		}
 	}
-	var born births
 	for i := 0; i < len(stores) && len(d.Tx.View.Catalog.Groups) > 0; i++ {
-		if err := born.place(d.Session, d.Tx.Participant(stores[i])); err != nil {
+		if err := d.born.place(d.Session, d.Tx.Participant(stores[i])); err != nil {
 			return err
 		}
 	}
@@ -177,14 +176,18 @@ func (d *Runner) replayable(from *store.Store, h hiddenDDL, keys *foreignkey.Sch
 		return nil, err
 	}
 	if r.Inner != 0 {
-		create := analyze.AsCreateTableAs(tree)
-		create.Into.SkipData = true
-		return d.derive(r, &pg.Node{Node: &pg.Node_CreateTableAsStmt{CreateTableAsStmt: create}})
+		return d.derive(r, withoutRows(analyze.AsCreateTableAs(tree)))
 	}
 	if err := d.admitWhileMoving(r); err != nil {
 		return nil, err
 	}
 	own, err := d.planKeyChange(r)
+	if err == nil && !own.LeavesAsItIs(r.SQL) && from.Index != 0 { // unless a table that the function has made is meant for the key's group
+		if err = d.born.place(d.Session, d.Tx.Participant(d.Stores.First())); err == nil {
+			d.Tx.Analyzer = nil
+			own, err = d.planKeyChange(r)
+		}
+	}
 	if err != nil {
 		return nil, err
 	}

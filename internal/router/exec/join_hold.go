@@ -65,16 +65,19 @@ func (a *across) execHolding(at int, before, after []wire.Query) ([]wire.Result,
 // held returns, as arrays, the statement's tables in a store and their lock modes, and what cleave.traces is to check.
 func (a *across) held(at int) (tableList, modeList, outlineList, nameList string) {
 	var tables, modes, outlines []string
-	add := func(mode string, relations []*catalog.Relation) {
+	add := func(mode string, relations []*catalog.Relation, kinds ...catalog.Kind) {
 		for _, rel := range relations {
-			if a.owner(rel) == at && (rel.Kind == catalog.Table || rel.Kind == catalog.PartitionedTable) && !slices.Contains(tables, rel.Qualified) {
+			if a.owner(rel) == at && slices.Contains(kinds, rel.Kind) && !slices.Contains(tables, rel.Qualified) {
 				tables, modes, outlines = append(tables, rel.Qualified), append(modes, mode), append(outlines, rel.Outline)
 			}
 		}
 	}
-	add("ROW EXCLUSIVE", a.plan.Writes)
-	add("ROW SHARE", a.plan.Locks)
-	add("ACCESS SHARE", a.plan.Reads)
+	add("ROW EXCLUSIVE", a.plan.Writes, catalog.Table, catalog.PartitionedTable)
+	add("ROW SHARE", a.plan.Locks, catalog.Table, catalog.PartitionedTable)
+	add("ACCESS SHARE", a.plan.Reads, catalog.Table, catalog.PartitionedTable)
+	outlined := len(outlines) // a materialized view has none
+	add("ACCESS SHARE", a.plan.Reads, catalog.MaterializedView)
+	outlines = outlines[:outlined]
 	names := a.plan.Stored
 	if a.x.Tx.ChangedSchema {
 		outlines, names = nil, nil

@@ -1,6 +1,7 @@
 package analyze
 
 import (
+	"cmp"
 	"slices"
 	"strings"
 
@@ -32,7 +33,7 @@ func (a *analysis) top(tree *pg.Node) {
 	}
 	p.SequenceList = p.SequenceList || a.listsSequences && mayRead(tree, "last_value")
 	p.State.Facts = p.State.Facts || a.readsClass && slices.ContainsFunc(ClassStatistics, func(name string) bool { return mayRead(tree, name) })
-	p.State.Facts = p.State.Facts || a.readsClass && p.Kind != DDL && mayRead(tree, "relam")
+	p.State.Facts = p.State.Facts || a.readsClass && p.Kind != DDL && (mayRead(tree, "relam") || mayRead(tree, "relispopulated") || ReadsClassRows(tree))
 	a.stateInStatement(tree)
 	a.timeOutOfSight()
 	plain := p.Kind == CopyIn || p.Kind == Insert && isPlainInsert(tree.GetInsertStmt())
@@ -50,6 +51,13 @@ func mayRead(tree *pg.Node, column string) (found bool) {
 		return !found
 	})
 	return found
+}
+
+// ReadsClassRows says whether a statement may use a whole row of pg_class as a value.
+func ReadsClassRows(tree *pg.Node) bool {
+	return slices.ContainsFunc(Find[*pg.RangeVar](tree), func(n *pg.RangeVar) bool {
+		return n.Relname == "pg_class" && mayRead(tree, cmp.Or(n.Alias.GetAliasname(), n.Relname))
+	})
 }
 
 func isPlainInsert(n *pg.InsertStmt) bool {
@@ -247,7 +255,7 @@ func needsOwnTransaction(tree *pg.Node) bool {
 	case *pg.AlterDatabaseStmt:
 		return option(n.Options, "tablespace") != nil
 	case *pg.CreatedbStmt, *pg.DropdbStmt, *pg.CreateTableSpaceStmt, *pg.DropTableSpaceStmt, *pg.AlterSystemStmt,
-		*pg.CreateSubscriptionStmt, *pg.DropSubscriptionStmt:
+		*pg.CreateSubscriptionStmt, *pg.AlterSubscriptionStmt, *pg.DropSubscriptionStmt:
 		return true
 	}
 	return false

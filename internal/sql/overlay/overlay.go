@@ -48,7 +48,7 @@ type rewriter struct {
 
 // Rewrite changes a statement's tree, and reports whether it had to.
 func Rewrite(tree *pg.Node, path []string, cat *catalog.Catalog, from Sources) (bool, error) {
-	w := &rewriter{Sources: from, catalog: cat, path: path, mentions: map[string]bool{}}
+	w := &rewriter{Sources: from, catalog: cat, path: path, mentions: map[string]bool{"": analyze.ReadsClassRows(tree)}}
 	columns := analyze.Find[*pg.ColumnRef](tree)
 	for _, ref := range columns {
 		_, name := analyze.SplitName(ref.Fields)

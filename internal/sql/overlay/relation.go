@@ -41,8 +41,8 @@ func (w *rewriter) query(relation string) string {
 		return w.materializedViews()
 	case relation == "pg_settings":
 		return w.settings()
-	case relation == "pg_stats":
-		return w.columnStatistics()
+	case strings.HasPrefix(relation, "pg_stats"):
+		return w.columnStatistics(relation)
 	case relation == "pg_stat_activity":
 		return w.activity()
 	case relation == "pg_prepared_statements":
@@ -129,20 +129,23 @@ func (w *rewriter) materializedViews() string {
 		coalesce((` + filled + ` ->> ` + name + `)::pg_catalog.bool, ispopulated) AS ispopulated, definition FROM pg_catalog.pg_matviews`
 }
 
-// columnStatistics gives pg_stats. No constant can have type anyarray, so those columns are text.
-func (w *rewriter) columnStatistics() string {
+// No constant can have these types, so their columns are text.
+var unwritable = strings.NewReplacer("anyarray", "text", "pg_ndistinct", "text", "pg_dependencies", "text")
+
+// columnStatistics gives pg_stats, or a view of extended statistics.
+func (w *rewriter) columnStatistics(relation string) string {
 	const name = `pg_catalog.format('%I.%I', schemaname, tablename)`
 	moved := w.gather(w.Owners(`SELECT $1::jsonb`, nil))
 	if moved == "" {
 		return ""
 	}
-	columns := w.columns("pg_stats")
+	columns := w.columns(relation)
 	var results []string
 	for i, c := range columns {
-		columns[i].Type = strings.Replace(c.Type, "anyarray", "text", 1)
+		columns[i].Type = unwritable.Replace(c.Type)
 		results = append(results, c.Name+"::"+columns[i].Type)
 	}
-	rows := `SELECT ` + strings.Join(results, ", ") + ` FROM pg_catalog.pg_stats WHERE `
+	rows := `SELECT ` + strings.Join(results, ", ") + ` FROM pg_catalog.` + relation + ` WHERE `
 	facts := w.gather(w.Owners(`SELECT coalesce(pg_catalog.jsonb_agg(s), '[]') FROM (`+rows+`$1::jsonb ? `+name+`) s`, nil))
 	return rows + `NOT ` + moved + ` ? ` + name + ` UNION ALL ` + records(facts, columns)
 }

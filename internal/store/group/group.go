@@ -103,6 +103,10 @@ func (g Group) define(ctx context.Context, tx pgx.Tx, owned bool) error {
 	if err := g.save(ctx, tx); err != nil {
 		return err
 	}
+	if _, err := tx.Exec(ctx, `DELETE FROM cleave.members USING pg_class WHERE oid = relation AND group_id = $1 AND relkind = 'm'
+		AND NOT (cleave.owns($1) OR cleave.is_paired($1))`, g.ID); err != nil { // those of an earlier move may have left since
+		return err
+	}
 	if err := g.setMembers(ctx, tx); sqlstate.Of(err) == sqlstate.UndefinedTable {
 		return fmt.Errorf("%w; it was made without a router, so make it in every store and run `cleave reconcile`", err)
 	} else if err != nil {

@@ -39,7 +39,8 @@ BEGIN
                 OR EXISTS (SELECT FROM cleave.table_sequences other WHERE other.sequence = s.sequence AND other.relation <> rel) END);
 END $$;
 
--- The one group whose tables a materialized view reads, directly or through views, once some others have joined a group.
+-- The one group whose tables a materialized view reads, directly or through views, once some others have joined a group. A group with a
+-- role takes only its members' views: another's owner would lose the right to change it, and could stop the group's move.
 CREATE FUNCTION cleave.group_read_by(rel oid, joining oid[] DEFAULT NULL, joined int DEFAULT NULL) RETURNS int LANGUAGE sql STABLE SET search_path = pg_catalog, pg_temp AS $$
     WITH RECURSIVE reads (relation) AS (
         SELECT rel
@@ -50,7 +51,8 @@ CREATE FUNCTION cleave.group_read_by(rel oid, joining oid[] DEFAULT NULL, joined
     SELECT nullif(min(grp), 0) FROM reads r JOIN pg_class c ON c.oid = r.relation AND relkind NOT IN ('v', 'c') AND c.oid <> rel
     LEFT JOIN cleave.members m ON m.relation = coalesce(pg_partition_root(c.oid), c.oid),
         coalesce(m.group_id, CASE WHEN c.oid = ANY (joining) THEN joined END, 0) grp
-    HAVING count(DISTINCT grp) = 1
+    HAVING count(DISTINCT grp) = 1 AND every(NOT EXISTS (SELECT FROM cleave.groups WHERE id = grp AND role <> ''
+        AND pg_has_role((SELECT relowner FROM pg_class WHERE oid = rel), to_regrole(quote_ident(role)), 'MEMBER') IS NOT TRUE))
 $$;
 
 CREATE FUNCTION cleave.join_group(rel regclass, grp int) RETURNS void LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$

@@ -46,44 +46,4 @@ BEGIN
     UPDATE cleave.captured SET version = nextval('cleave.stamps') WHERE relation = rel;
 END $$;
 
--- Its names are for the caller's search_path, and its constants mean the same under any settings.
-CREATE FUNCTION cleave.query_of(view regclass) RETURNS text LANGUAGE sql SET DateStyle = ISO SET IntervalStyle = postgres SET extra_float_digits = 3
-RETURN pg_catalog.pg_get_viewdef(view);
-
--- A router refreshes a view that reads another store by an INSERT ... SELECT between these two.
-CREATE FUNCTION cleave.begin_refill(token text, rel regclass, caller name, gently boolean) RETURNS void LANGUAGE plpgsql SECURITY DEFINER
-SET search_path = pg_catalog, pg_temp AS $$
-DECLARE
-    view pg_class := (SELECT c FROM pg_class c WHERE oid = rel AND relkind = 'm');
-BEGIN
-    PERFORM cleave.require_token(token);
-    IF pg_has_role(caller, view.relowner, 'USAGE') IS NOT TRUE AND current_setting('server_version_num')::int < 170000 THEN
-        RAISE insufficient_privilege USING MESSAGE = format('must be owner of materialized view %s', view.relname);
-    ELSIF pg_get_userbyid(view.relowner) IS DISTINCT FROM caller THEN
-        RAISE feature_not_supported USING MESSAGE = format('materialized view %s reads another store, so only its owner can refresh it', rel),
-            HINT = format('Run SET ROLE %s first.', view.relowner::regrole);
-    ELSIF NOT (has_table_privilege(caller, rel, 'INSERT') AND has_table_privilege(caller, rel, 'DELETE')) THEN
-        RAISE feature_not_supported USING MESSAGE = format('materialized view %s reads another store, so its owner needs INSERT and DELETE on it', rel),
-            HINT = format('Run GRANT ALL ON %s TO %I.', rel, caller);
-    ELSIF gently THEN
-        EXECUTE format('ANALYZE %s', rel); -- the one command that locks out other refreshes, admits readers, and is no schema change
-    END IF;
-    IF gently AND NOT (SELECT relispopulated FROM pg_class WHERE oid = rel) THEN
-        RAISE feature_not_supported USING MESSAGE = 'CONCURRENTLY cannot be used when the materialized view is not populated';
-    ELSIF gently AND NOT EXISTS (SELECT FROM pg_index WHERE indrelid = rel AND indisunique AND indisvalid AND indpred IS NULL AND indexprs IS NULL) THEN
-        RAISE object_not_in_prerequisite_state USING MESSAGE = format('cannot refresh materialized view "%s" concurrently', rel),
-            HINT = 'Give it a unique index on plain columns, with no WHERE.';
-    END IF;
-    PERFORM cleave.open_view(rel);
-    IF EXISTS (SELECT FROM pg_publication_tables WHERE (schemaname, tablename) = ((SELECT nspname FROM pg_namespace WHERE oid = view.relnamespace), view.relname)) THEN
-        RAISE feature_not_supported USING MESSAGE = format('materialized view %s reads another store, and its schema''s subscribers would get its rows', rel),
-            HINT = 'Put it in a schema that is not published.';
-    END IF;
-    EXECUTE format('LOCK %s IN EXCLUSIVE MODE', rel);
-END $$;
-
-CREATE FUNCTION cleave.end_refill(token text, rel regclass) RETURNS void LANGUAGE sql SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
-    SELECT cleave.require_token(token), cleave.close_view(rel, true), cleave.follow_refresh(rel)
-$$;
-
 REVOKE ALL ON FUNCTION cleave.regroup_views, cleave.follow_refresh FROM PUBLIC;

@@ -24,7 +24,9 @@ LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
 BEGIN
     PERFORM cleave.require_token(token);
     FOR i IN 1 .. cardinality(tables) LOOP
-        IF has_table_privilege(to_regclass(tables[i]), CASE modes[i] WHEN 'ACCESS SHARE' THEN 'SELECT' ELSE 'UPDATE' END) THEN
+        IF (SELECT relkind FROM pg_class WHERE oid = to_regclass(tables[i])) = 'm' THEN
+            PERFORM cleave.lock_view(tables[i]);
+        ELSIF has_table_privilege(to_regclass(tables[i]), CASE modes[i] WHEN 'ACCESS SHARE' THEN 'SELECT' ELSE 'UPDATE' END) THEN
             EXECUTE format('LOCK ONLY %s IN %s MODE', tables[i], modes[i]);
         END IF;
     END LOOP;
@@ -43,7 +45,9 @@ BEGIN
         CONTINUE WHEN has_table_privilege(to_regclass(name), 'SELECT') IS NOT TRUE;
         BEGIN
             EXECUTE format('LOCK %s IN ACCESS SHARE MODE NOWAIT', name);
-        EXCEPTION WHEN lock_not_available THEN
+        EXCEPTION WHEN wrong_object_type THEN
+            PERFORM cleave.lock_view(name); -- a REFRESH that this waits for changes its file
+        WHEN lock_not_available THEN
             EXECUTE format('LOCK %s IN ACCESS SHARE MODE', name);
             RETURN NULL;
         END;

@@ -1,0 +1,1 @@
+DROP FUNCTION IF EXISTS cleave.begin_refill, cleave.end_refill;
