@@ -27,7 +27,7 @@ func (k *Keeper) learningQueries(r *state.Request, leftovers wire.Query) []wire.
 	if k.endsAtOnce(r) {
 		search = txn.HasWritten
 	}
-	return []wire.Query{k.settingsQuery(r.RanAt, search), leftovers, modeQuery, k.envQuery()}
+	return []wire.Query{k.settingsQuery(r.RanAt, search, true), leftovers, modeQuery, k.envQuery()}
 }
 
 // endsAtOnce says whether nothing but a write's triggers and keys can run under a statement's settings before the commit.
@@ -56,7 +56,7 @@ func (k *Keeper) ForeseeLasting(p *txn.Participant) {
 }
 
 func (k *Keeper) lastingQueries(p *txn.Participant) []wire.Query {
-	return append([]wire.Query{k.settingsQuery(p, "true")}, k.residueQueries(p)...)
+	return append([]wire.Query{k.settingsQuery(p, "true", false)}, k.residueQueries(p)...)
 }
 
 // readLasting is readEnv for lastingQueries.

@@ -225,6 +225,9 @@ func (k *Keeper) LocalSettings() (values map[string]string, err error) {
 	for i := range k.Tx.Log {
 		l := &k.Tx.Log[i]
 		for _, name := range l.Locals {
+			if name == "" || strings.Contains(name, " ") { // RESET ALL and SESSION CHARACTERISTICS name none, and HasPlainSettings is false
+				continue
+			}
 			if values == nil {
 				values = map[string]string{}
 			}

@@ -260,16 +260,33 @@ func (k *Keeper) LearnSettings(r *state.Request, leftovers wire.Query, take func
 
 // settingsQuery reads the settings that the session had, or that the participant may have changed, and whether each was set.
 // It searches all of PostgreSQL's, which takes half a millisecond, only on a condition.
-func (k *Keeper) settingsQuery(p *txn.Participant, condition string) wire.Query {
+// Locals says that the transaction is still open.
+func (k *Keeper) settingsQuery(p *txn.Participant, condition string, locals bool) wire.Query {
 	names := slices.Concat(k.changed.Of(p).names, slices.Sorted(maps.Keys(k.Settings.Values())), RoleSettings)
 	sql := `SELECT pg_catalog.unnest(pg_catalog.string_to_array(pg_catalog.concat_ws(',', $1::text, nullif(pg_catalog.current_setting('cleave.named', true), '')), ',')) AS name,
 		false AS own`
 	if k.changed.Of(p).unknown {
+		names = append(names, k.loggedNames(locals)...) // the search misses one that has been reset
 		sql += ` UNION SELECT lower(name), true FROM pg_catalog.pg_settings WHERE ` + condition + ` AND source = 'session' AND name NOT LIKE 'transaction\_%'
 			AND (name, setting) <> ('log_parameter_max_length', '0')` // pool.HideParameters set that, and the role may not
 	}
 	return wire.Text(`SELECT name, value, pg_catalog.bool_or(own) FROM (`+sql+`) n, pg_catalog.current_setting(name, true) value
 		WHERE value IS NOT NULL AND name <> 'seed' GROUP BY 1, 2`, strings.Join(names, ","))
+}
+
+// loggedNames returns the settings that the transaction is known to have changed, in any store.
+func (k *Keeper) loggedNames(locals bool) (names []string) {
+	for _, l := range k.Tx.Log {
+		if l.Origin != nil && (locals || l.Origin.Sure) {
+			names = append(names, l.Origin.Name)
+		} else if locals {
+			names = append(names, l.Locals...)
+		}
+	}
+	slices.Sort(names)
+	return slices.DeleteFunc(slices.Compact(names), func(name string) bool {
+		return name == "" || strings.HasPrefix(name, "transaction") || isOwnSetting(name)
+	})
 }
 
 // settingsIn takes the result of settingsQuery, without the settings that only another session has defined. A connection
