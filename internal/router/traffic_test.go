@@ -47,6 +47,7 @@ func TestStoresGetTheRecordedTraffic(t *testing.T) {
 			time.Sleep(time.Until(split.Add(30 * time.Second))) // until the move's marks have run out
 			return commonest(60, func() string { return p.play(t, conn, d) })
 		}
+		p.playSlowly(t, conn, d)
 		// The first plays open connections and set marks, and a play on a busy machine may be slow enough to differ.
 		for start := time.Now(); ; time.Sleep(10 * time.Millisecond) {
 			if got := p.play(t, conn, d); got == d.Expected || time.Since(start) > clustertest.Timeout {
@@ -64,7 +65,16 @@ func commonest(plays int, play func() string) string {
 	return slices.MaxFunc(slices.Collect(maps.Keys(count)), func(a, b string) int { return count[a] - count[b] })
 }
 
-type player struct{ taps map[string]*pgtest.Tap }
+type player struct {
+	taps  map[string]*pgtest.Tap
+	pause time.Duration // after BEGIN
+}
+
+// playSlowly is a client that stalls once, which must not change what later ones cost.
+func (p player) playSlowly(t *testing.T, conn *pgx.Conn, d *datadriven.TestData) {
+	p.pause = 200 * time.Millisecond
+	p.play(t, conn, d)
+}
 
 // play sends a scenario's lines in the protocol that its command names. Each may end with "-- " and a value for $1.
 func (p player) play(t *testing.T, conn *pgx.Conn, d *datadriven.TestData) string {
@@ -96,6 +106,9 @@ func (p player) play(t *testing.T, conn *pgx.Conn, d *datadriven.TestData) strin
 		}
 		if fmt.Fprintln(&out, ">", abridged(sql)); err != nil {
 			fmt.Fprintln(&out, "  fails with", sqlstate.Of(err))
+		}
+		if sql == "BEGIN" {
+			time.Sleep(p.pause)
 		}
 		p.report(&out)
 	}

@@ -85,11 +85,12 @@ func (s script) run(t *testing.T) {
 	if os.Geteuid() != 0 && usesNamespaces.MatchString(s.text) {
 		pgtest.Lacks(t, "it needs root, for namespaces")
 	}
-	if strings.Contains(s.text, "OLD_CLEAVE") {
-		environ = append(environ, "OLD_CLEAVE="+clustertest.BuildRelease(t, clustertest.ReleaseOfFormat1)())
-	}
-	if strings.Contains(s.text, "CLEAVE_OF_FORMAT_6") {
-		environ = append(environ, "CLEAVE_OF_FORMAT_6="+clustertest.BuildRelease(t, clustertest.ReleaseOfFormat6)())
+	for name, release := range map[string]string{
+		"OLD_CLEAVE": clustertest.ReleaseOfFormat1, "CLEAVE_OF_FORMAT_5": clustertest.ReleaseOfFormat5, "CLEAVE_OF_FORMAT_6": clustertest.ReleaseOfFormat6,
+	} {
+		if strings.Contains(s.text, name) {
+			environ = append(environ, name+"="+clustertest.BuildRelease(t, release)())
+		}
 	}
 	port, release, err := dev.ReservePorts(portsOfAScript)
 	require.NoError(t, err)

@@ -26,7 +26,7 @@ import (
 //
 // Any other store is given it: a statement takes it as a parameter, and stored code through cleave.set_time. That misses a keyword
 // such as CURRENT_TIMESTAMP in the first store's definitions, which stay as clients wrote them. A transaction that runs such code
-// must take its time from that store, which the router foresees by habit.
+// must take its time from that store. So where the schema has such code, every transaction does, unless it defers in a crowd.
 
 const (
 	// clockSlack is how long after BEGIN a store's time still counts as BEGIN's.
@@ -38,10 +38,9 @@ const (
 	// pauseLimit leaves time to begin in a store before that.
 	pauseLimit = lateLimit / 2
 
-	firstGuesses = 32   // transactions of a new kind that take the first store's time, in case they need it
-	habitLength  = 4096 // transactions that take a store's time after the last one that needed it
-	maxHabits    = 4096
-	maxTexts     = 64 // of one plan, that differ even without their literals
+	habitLength = 4096 // transactions that take a store's time after the last one that needed it
+	maxHabits   = 4096
+	maxTexts    = 64 // of one plan, that differ even without their literals
 )
 
 // Clock gives each of a session's transactions one time.
@@ -90,8 +89,19 @@ func New(s *state.Session, all *Shared, d Deferral) *Clock {
 // Dropped implements state.Part.
 func (c *Clock) Dropped(p *txn.Participant) {
 	if c.Undone(p); c.from == p {
-		c.from, c.own = nil, false
+		if c.from, c.own = nil, false; c.unused {
+			c.now = nil
+		}
 	}
+}
+
+// ShareAgain comes before another try of a statement, which may have counted on the time of a participant that has been dropped since.
+func (c *Clock) ShareAgain(r *state.Request) error {
+	if !r.OwnTime || c.from != nil || c.now == nil {
+		return nil
+	}
+	r.OwnTime = false
+	return c.ShareTime(r)
 }
 
 // Undone follows a rollback to a savepoint of the router's own, which may take away what a participant has been told.
@@ -101,7 +111,7 @@ func (c *Clock) Undone(p *txn.Participant) { c.heard.Forget(p) }
 func (c *Clock) Time() []byte { return c.now }
 
 // TakeTime takes the result of NowQuery.
-func (c *Clock) TakeTime(r wire.Result) { c.now = r.Rows[0][0] }
+func (c *Clock) TakeTime(r wire.Result) { c.now, c.unused = r.Rows[0][0], true }
 
 // Fix says that deferred statements can no longer be given another time.
 func (c *Clock) Fix() { c.loose = false }
@@ -116,6 +126,7 @@ type moment struct {
 	told  telling
 	habit *habit // nil before the first statement
 
+	unused    bool // it was asked for with the present statement, and has been passed on to nothing
 	deferring bool // that statement was rehearsed
 	loose     bool // only deferred statements have read it, and they can still be given another
 	retimed   bool
@@ -123,9 +134,11 @@ type moment struct {
 	asked  time.Duration // after BEGIN, when the present statement came
 	second time.Time     // when the second came, if the first was in time; any store that has begun by then is in time too
 
-	prompt bool               // its client was seen to speak before pauseLimit
-	paused bool               // its client was still silent at pauseLimit
-	spares []*txn.Participant // begun then, in case it needs their time
+	unasked *txn.Participant   // whose time could have come with a statement
+	ahead   bool               // a store has begun before the first statement
+	prompt  bool               // its client was seen to speak before pauseLimit
+	paused  bool               // its client was still silent at pauseLimit
+	spares  []*txn.Participant // begun then, in case it needs their time
 }
 
 // habit is what the transactions that begin with one statement go on to need.
@@ -171,11 +184,7 @@ func (c *Clock) timeMemoOf(plan *analyze.Plan) *timeMemo {
 	}
 	memo = &timeMemo{habit: &habit{}}
 	memo.rewritten, _ = lru.New[string, txtime.Timed](maxTexts)
-	memo.habit.ownTime.Store(c.Stores.First())
-	if c.mayNeedOwnTime() {
-		memo.habit.left.Store(firstGuesses)
-	}
-	if known, ok, _ := c.habits.PeekOrAdd(plan.Shape, memo.habit); ok && known.left.Load() >= memo.habit.left.Load() {
+	if known, ok, _ := c.habits.PeekOrAdd(plan.Shape, memo.habit); ok {
 		memo.habit = known // it outlasts a schema change
 	}
 	c.habits.Add(plan.Shape, memo.habit)
@@ -188,6 +197,7 @@ func (c *Clock) ShareTime(r *state.Request) error {
 	if !state.RunsQuery(r) {
 		return nil
 	}
+	c.unused = false
 	c.defined = c.defined || (r.Kind == analyze.DDL || r.HiddenDDL || r.Temp) && state.Mentions(r, analyze.TimeKeyword)
 	if err := c.refuseComparedTimes(r); err != nil {
 		return err
@@ -232,7 +242,11 @@ func (c *Clock) timeIn(r *state.Request, hidden bool) analyze.Time {
 			t.Spells = hidden
 		}
 	}
-	if t.Defaults && c.spellsNoDefaults(r) || t.Stored && !c.canTell() ||
+	if t.Defaults && c.spellsNoDefaults(r) { // decided once, since the view may change while the statement waits for its store
+		t.Defaults = false
+		t.Note(catalog.KeywordClock)
+	}
+	if t.Stored && !c.canTell() ||
 		unseen && c.defined && r.Kind != analyze.DDL && (len(c.Pinned) > 0 || c.Tx.ChangedSchema) ||
 		t.Dynamic() && c.Tx.View.Analyzer.KeywordOn(c.mayBeInFirst, true) ||
 		temporary && r.Kind == analyze.Insert && c.Tx.View.Analyzer.KeywordOn(anyTable, true) { // as after CREATE TEMP TABLE ... LIKE
@@ -304,30 +318,46 @@ func (c *Clock) spansStores(r *state.Request) bool {
 	return len(homes) > 1
 }
 
+// likelySource returns the store whose own time the transaction may come to need, or nil.
+func (c *Clock) likelySource() *store.Store {
+	switch {
+	case c.habit.left.Load() > 0:
+		c.habit.left.Add(-1)
+		return c.habit.ownTime.Load()
+	case c.mayNeedOwnTime():
+		return c.Stores.First()
+	}
+	return nil
+}
+
 // chooseClock comes before a transaction's first statement.
 func (c *Clock) chooseClock(r *state.Request) error {
 	tx := &c.Tx
 	c.habit = c.timeMemoOf(r.Plan).habit
-	c.chooseSpare(c.habit.left.Load() > 0 && tx.Isolation != txn.Serializable)
+	var at *store.Store
+	learnt := c.habit.left.Load() > 0
+	if tx.Isolation != txn.Serializable {
+		at = c.likelySource()
+	}
+	c.chooseSpare(at)
 	if c.from != nil && c.from.Lost() && c.from.OnlyBegun() && len(tx.Log) == 0 { // see AwaitFirstQuery
 		c.Tx.Drop(c.from)
 	}
 	if c.from != nil {
-		c.habit.left.Add(-min(c.habit.left.Load(), 1))
 		return nil
 	}
-	if c.message.time != nil && c.habit.left.Load() <= firstGuesses { // an earlier transaction of the same query string has used it
+	if c.message.time != nil && !learnt { // an earlier transaction of the same query string has used it
 		c.now = c.message.time
 		return nil
 	}
 	// A flip could take the statement to another store, whose time it would then read.
 	moving := c.Tx.View.AnyMoving() && slices.ContainsFunc(slices.Concat(r.Reads, r.Writes), func(rel *catalog.Relation) bool { return c.Tx.View.Place(rel.Group).Peer != "" })
-	if left := c.habit.left.Load(); (moving || len(c.Tx.View.Owners) > 1) && tx.Isolation != txn.Serializable && (left > firstGuesses || left > 0 && !c.late) {
-		c.habit.left.Add(-1)
-		if at := c.habit.ownTime.Load(); at.Last().Valid() && !c.missed(at) && (moving || !c.RunsOnlyAt(r.Plan, at) || r.Opaque && at.Index != 0) {
-			c.from = tx.Participant(at)
-			return c.readClock()
-		}
+	if at != nil && (moving || len(c.Tx.View.Owners) > 1) && (learnt || !c.late) && at.Last().Valid() && !c.missed(at) &&
+		(moving || !c.RunsOnlyAt(r.Plan, at) || r.Opaque && at.Index != 0) {
+		c.from = tx.Participant(at)
+		err := c.readClock()
+		c.unused = true
+		return err
 	}
 	if c.late {
 		c.now = binaryTime(tx.Started)
@@ -341,13 +371,16 @@ func (c *Clock) chooseClock(r *state.Request) error {
 func (c *Clock) chooseDeferredClock(r *state.Request) error {
 	tx := &c.Tx
 	c.habit, c.deferring = c.timeMemoOf(r.Plan).habit, true
-	guesses := c.habit.left.Load() > 0 && c.habit.left.Add(-1) >= 0 && (c.habit.guessesInACrowd() || !c.deferral.Crowded())
-	needs := c.habit.deferring.Load() > 0 && c.habit.deferring.Add(-1) >= 0 || guesses
-	c.chooseSpare(needs)
+	at := c.likelySource()
+	needs := at != nil && (c.habit.deferring.Load() > 0 && c.habit.deferring.Add(-1) >= 0 || c.habit.guessesInACrowd() || !c.deferral.Crowded())
+	if !needs {
+		at = nil
+	}
+	c.chooseSpare(at)
 	if c.from != nil && c.from.OnlyBegun() && (c.from.Lost() || !needs && len(tx.Log) == 0) { // see AwaitFirstQuery
 		c.Tx.Drop(c.from)
 	}
-	if at := c.habit.ownTime.Load(); c.from == nil && needs && at.Last().Valid() && !c.missed(at) {
+	if c.from == nil && needs && at.Last().Valid() && !c.missed(at) {
 		c.from = tx.Participant(at)
 	}
 	return c.readClock()
@@ -403,7 +436,9 @@ func (c *Clock) StartClock(p *txn.Participant, r *state.Request) bool {
 	if c.habit == nil || c.now != nil || c.from != nil && c.from != p {
 		return false
 	}
-	c.from = p
+	if c.from = p; !c.ahead {
+		c.unasked = p
+	}
 	return txn.TakesSnapshot(r.Kind) && c.habit.askedFor.Load()
 }
 
@@ -495,12 +530,13 @@ func binaryTime(t time.Time) []byte {
 var NowQuery = wire.Query{SQL: `SELECT CURRENT_TIMESTAMP`, ResultFormats: []int16{pgtype.BinaryFormatCode}}
 
 func (c *Clock) readClock() error {
+	c.unused = false
 	switch from := c.from; {
 	case c.now != nil:
 	case from == nil:
 		c.now = binaryTime(c.Tx.Started)
 	default:
-		if from.Begun() {
+		if c.unasked == from {
 			c.habit.askedFor.Store(true)
 		}
 		if err := c.Tx.BeforeSnapshot(from); err != nil {

@@ -28,9 +28,10 @@ func (c *Clock) AwaitFirstQuery(clientSpeaks func(within time.Duration) bool) {
 		if c.late = !clientSpeaks(clockSlack); !c.late {
 			return
 		}
-		unlikely := !c.mayNeedOwnTime() || !c.usedFirst && c.deferral.Crowded() // or too many would guess at once
-		if len(tx.Participants()) == 0 && (c.lateFor != nil || !c.avoidedFirst && (!unlikely || pauses())) {
+		likely := c.mayNeedOwnTime() && (c.usedFirst || !c.deferral.Crowded()) // or too many would guess at once
+		if len(tx.Participants()) == 0 && (c.lateFor != nil || likely || !c.avoidedFirst && pauses()) {
 			c.from = c.beginAhead(cmp.Or(c.lateFor, c.Stores.First()), false)
+			c.ahead = c.from != nil
 		}
 	}
 	for needed := range c.neededClocks.Range {
@@ -66,10 +67,10 @@ func (c *Clock) beginAhead(at *store.Store, likely bool) *txn.Participant {
 	return p
 }
 
-// chooseSpare takes the time of the spare that the transaction's habit names, if it is wanted, and gives up the others.
-func (c *Clock) chooseSpare(wanted bool) {
+// chooseSpare takes the time of the spare that is wanted, if any, and gives up the others.
+func (c *Clock) chooseSpare(wanted *store.Store) {
 	for _, p := range c.spares {
-		if wanted && p.Store == c.habit.ownTime.Load() && !p.Lost() {
+		if p.Store == wanted && !p.Lost() {
 			c.from = p
 		} else if p.OnlyBegun() {
 			c.Tx.Drop(p)

@@ -26,9 +26,9 @@ func (c *Clock) giveTime(r *state.Request, t *analyze.Time, home *store.Store) e
 	case !t.InText || r.Kind == analyze.DDL || !state.ParamsFit(r): // which fails, or is only explained
 		return nil
 	case r.Kind < analyze.Select || r.Kind > analyze.Merge || strategy.ReturnsRuleRows(r.Plan, r.Simple) || len(r.Query.Params) >= analyze.MaxParams:
-		return c.writeTimeIn(r, home)
+		return c.writeTimeIn(r, home, t.Defaults)
 	}
-	return c.passTime(r, home)
+	return c.passTime(r, home, t.Defaults)
 }
 
 // shareWithBlock has the store replace a DO block's keywords, as it does a function's. The block's plan stays true.
@@ -54,19 +54,19 @@ func (c *Clock) shareWithBlock(r *state.Request, p *txn.Participant) error {
 }
 
 // passTime rewrites a statement to take the time as one more parameter.
-func (c *Clock) passTime(r *state.Request, home *store.Store) error {
+func (c *Clock) passTime(r *state.Request, home *store.Store, defaults bool) error {
 	q, ok := state.Parameterized(r)
 	if !ok {
 		return nil
 	}
 	memo, key := c.timeMemoOf(r.Plan), q.SQL
-	if r.Time.Defaults && !c.spellsNoDefaults(r) {
+	if defaults {
 		key += "\x00" + home.Name
 	}
 	timed, known := memo.rewritten.Get(key)
 	if !known {
 		var err error
-		if timed, err = c.timedSQL(r, home, q.SQL, txtime.Parameter(len(q.Params)+1)); err != nil {
+		if timed, err = c.timedSQL(r, home, defaults, q.SQL, txtime.Parameter(len(q.Params)+1)); err != nil {
 			return err
 		}
 		if !c.Tx.ChangedSchema {
@@ -85,10 +85,10 @@ func (c *Clock) passTime(r *state.Request, home *store.Store) error {
 }
 
 // writeTimeIn is passTime for statements that may take no parameter.
-func (c *Clock) writeTimeIn(r *state.Request, home *store.Store) error {
+func (c *Clock) writeTimeIn(r *state.Request, home *store.Store, defaults bool) error {
 	q := r.Query
 	moment := time.UnixMicro(int64(binary.BigEndian.Uint64(c.now)) + postgresEpoch)
-	timed, err := c.timedSQL(r, home, q.SQL, txtime.Constant(moment))
+	timed, err := c.timedSQL(r, home, defaults, q.SQL, txtime.Constant(moment))
 	if err != nil || timed.SQL == "" {
 		return err
 	}
@@ -103,8 +103,8 @@ func (c *Clock) useTimed(r *state.Request, home *store.Store, q wire.Query, time
 	return c.Rewrite(r, q)
 }
 
-func (c *Clock) timedSQL(r *state.Request, home *store.Store, sql, now string) (timed txtime.Timed, err error) {
-	if !r.Time.Defaults || c.spellsNoDefaults(r) {
+func (c *Clock) timedSQL(r *state.Request, home *store.Store, defaults bool, sql, now string) (timed txtime.Timed, err error) {
+	if !defaults {
 		timed.SQL, err = txtime.Rewrite(sql, now, cmp.Or(c.Tx.Analyzer, c.Tx.View.Analyzer))
 		return timed, err
 	}

@@ -50,6 +50,9 @@ func (x *Executor) Retry(r *state.Request, steps func(*state.Request) error, try
 		if wrote {
 			r.SeenToWrite.Store(true)
 		}
+		if err := x.Clock.ShareAgain(r); err != nil {
+			return "", err
+		}
 	}
 }
 

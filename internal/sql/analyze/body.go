@@ -41,10 +41,15 @@ func (c *Cache) UnreadNames(f *catalog.Function) (names []string) {
 		return nil
 	}
 	for _, text := range c.body(f).unread {
-		for t := next(text, 0); t.kind != endToken; t = next(text, t.end) {
-			if t.kind == wordToken || text[t.start] == '"' {
-				names = append(names, catalog.SplitName(text[t.start:t.end])...)
-			}
+		names = append(names, namesIn(text)...)
+	}
+	return names
+}
+
+func namesIn(text string) (names []string) {
+	for t := next(text, 0); t.kind != endToken; t = next(text, t.end) {
+		if t.kind == wordToken || text[t.start] == '"' {
+			names = append(names, catalog.SplitName(text[t.start:t.end])...)
 		}
 	}
 	return names

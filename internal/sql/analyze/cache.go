@@ -18,8 +18,9 @@ const (
 //
 // An entry that is used moves to the young generation. When that is full, the old one is dropped.
 type Cache struct {
-	catalog *catalog.Catalog
-	bodies  sync.Map // *catalog.Function -> body
+	catalog      *catalog.Catalog
+	bodies       sync.Map // *catalog.Function -> body
+	keptKeywords sync.Map // by function
 
 	storedTime  func() storedTime
 	pidUses     func() pidUses

@@ -83,6 +83,10 @@ func (a *analysis) timeInExpression(s scope, m message) {
 	t, parses := &a.plan.Time, parsesTime(m)
 	t.Parses = t.Parses || parses
 	a.noteTime(s, clockOf(m))
+	if cast, ok := m.(*pg.TypeCast); ok {
+		_, name := SplitName(cast.GetTypeName().GetNames())
+		a.timeInType(name)
+	}
 	if n, ok := m.(*pg.A_Expr); ok && !s.own {
 		a.plan.State.ComparesTimes = a.plan.State.ComparesTimes || areBothTimes(n.Lexpr, n.Rexpr) || areBothTimes(n.Rexpr, n.Lexpr)
 	}
@@ -90,6 +94,20 @@ func (a *analysis) timeInExpression(s scope, m message) {
 		t.InText = true
 	} else if cast || a.cache.hidesTextMadeTime(m, s.own) {
 		t.Stored, t.Spells = true, true
+	}
+}
+
+// timeInType adds the checks and casts that a value of a type may pass.
+func (a *analysis) timeInType(name string) {
+	clock, checked := a.catalog.CheckClock(name)
+	a.plan.Time.Note(clock)
+	a.converts = a.converts || checked
+}
+
+// timeInTypesNamed takes each name in a function for a type's.
+func (a *analysis) timeInTypesNamed(text string) {
+	for _, name := range namesIn(text) {
+		a.timeInType(name)
 	}
 }
 

@@ -151,12 +151,13 @@ func (a *analysis) function(s scope, f *catalog.Function) {
 	if f.Path != nil {
 		s.path = f.Path
 	}
-	s = scope{path: s.path, fixed: f.Extension != "", afresh: s.afresh || f.Volatile, fired: s.fired, given: s.gives, origins: origins{plain: s.passes}}
+	s = scope{path: s.path, fixed: f.Extension != "" || a.cache.keepsKeyword(f), afresh: s.afresh || f.Volatile, fired: s.fired, given: s.gives, origins: origins{plain: s.passes}}
 	if !a.first(f, fmt.Sprintf("%q %t %t %t %d", s.path, s.afresh, s.fired, s.given, s.origins.plain)) {
 		return
 	}
 	if f.Extension == "" {
 		add(&a.plan.Stored, f.Name)
+		a.timeInTypesNamed(f.Arguments + " " + f.Result + " " + f.Source)
 	}
 	if a.depend(s, f.Uses, false); f.Drifted && f.Volatile {
 		a.opaque()

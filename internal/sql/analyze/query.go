@@ -29,6 +29,7 @@ type analysis struct {
 
 	spelled       *catalog.Relation     // the table whose defaults can be written into the statement
 	quotesKeyword bool                  // a function may hand dynamic SQL a constant with CURRENT_TIMESTAMP or its like
+	converts      bool                  // see timeInType
 	cascading     []*catalog.ForeignKey // the actions that have led here
 
 	xmin           ownRows

@@ -61,7 +61,8 @@ func (c *Cache) findStoredTime() (found storedTime) {
 
 // clockOn notes a relation's own code, and returns the most demanding way in which that reads the time.
 func (c *Cache) clockOn(r *catalog.Relation, found *storedTime) catalog.Clock {
-	clock := max(found.note(r.Policies), found.note(r.Rules))
+	clock, _ := c.catalog.CheckClock(r.Name)
+	clock = max(clock, found.note(r.Policies), found.note(r.Rules))
 	for _, column := range r.Columns {
 		if IsSpelled(column) {
 			found.defaulted = append(found.defaulted, r.Root)
@@ -115,7 +116,26 @@ func (c *Cache) hasKeyword(f *catalog.Function) bool {
 		return true
 	}
 	b := c.body(f)
-	return slices.ContainsFunc(b.strings, TimeKeyword.MatchString) || slices.ContainsFunc(b.statements, func(tree *pg.Node) bool {
+	return slices.ContainsFunc(b.strings, TimeKeyword.MatchString) || b.hasKeyword()
+}
+
+// keepsKeyword says whether a function has one that the stores do not replace.
+func (c *Cache) keepsKeyword(f *catalog.Function) bool {
+	if f.Shared == "" {
+		return false
+	}
+	keeps, known := c.keptKeywords.Load(f)
+	if !known {
+		shared := *f
+		shared.Source = f.Shared
+		keeps = parseBody(&shared).hasKeyword()
+		c.keptKeywords.Store(f, keeps)
+	}
+	return keeps == true
+}
+
+func (b body) hasKeyword() bool {
+	return slices.ContainsFunc(b.statements, func(tree *pg.Node) bool {
 		return slices.ContainsFunc(Find[*pg.SQLValueFunction](tree), func(n *pg.SQLValueFunction) bool { return clockOf(n) != catalog.NoClock })
 	})
 }

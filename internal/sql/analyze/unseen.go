@@ -31,6 +31,9 @@ func (a *analysis) stateInCascade(table *catalog.Relation, action *Plan) {
 // in its text says which of those it uses.
 func (a *analysis) stateInConversions() {
 	p := a.plan
+	for _, table := range p.Writes {
+		a.timeInType(table.Name)
+	}
 	functions := a.catalog.Operators(catalog.Conversions)
 	if functions == nil || p.State.SetsLocally || (p.Kind < Select || p.Kind > Explain) && p.Kind != Declare {
 		return
@@ -42,6 +45,9 @@ func (a *analysis) stateInConversions() {
 		}
 	}
 	p.Consults, p.State.WritesInCast = inner.plan.Reads, inner.plan.MayWrite || inner.plan.State.SetsSequences
+	if a.converts {
+		p.Time.Note(inner.plan.Time.Needs())
+	}
 	if inner.plan.Opaque {
 		p.Consults = a.catalog.Relations
 	}

@@ -28,6 +28,7 @@ type Catalog struct {
 	operators map[string][]*Function
 	timeless  map[string]bool // types, by name
 	domains   map[string]Clock
+	checked   map[string]Clock
 	source    *dump // as it was before linking
 	standIns  map[int]*ForeignKey
 	recalled  recalled
@@ -189,6 +190,7 @@ type Function struct {
 	Arguments     string // as in CREATE FUNCTION
 	Result        string // likewise; empty for a procedure
 	Source        string
+	Shared        string       // its source in every store but the first, if that may have a keyword
 	Definer       string       // its owner, if it runs as that role
 	Path          []string     // its own search_path; nil if it runs under the caller's
 	Sets          []string     // the names in its SET clauses
@@ -222,6 +224,13 @@ const (
 
 // MayHoldTime says whether a value of the type of that name may be a time, or be made of one.
 func (c *Catalog) MayHoldTime(typeName string) bool { return !c.timeless[typeName] }
+
+// CheckClock says whether a value of a type of that name may pass a cast or a domain's check that reads the time or calls a function
+// of the application's, and how the checks themselves read it. A table's rows are such a type if one of its columns is.
+func (c *Catalog) CheckClock(typeName string) (_ Clock, checked bool) {
+	clock, checked := c.checked[typeName]
+	return clock, checked
+}
 
 // DefaultClock says how the default of a domain of that name may read the time.
 func (c *Catalog) DefaultClock(typeName string) Clock { return c.domains[typeName] }

@@ -56,6 +56,7 @@ func Decode(text []byte, earlier *Catalog) (*Catalog, error) {
 		operators: map[string][]*Function{},
 		timeless:  make(map[string]bool, len(d.Timeless)),
 		domains:   d.Domains,
+		checked:   d.Checked,
 	}
 	for _, name := range d.Timeless {
 		c.timeless[name] = true
@@ -95,6 +96,7 @@ type dump struct {
 	Functions   []functionRow
 	Timeless    map[uint32]string // the types that have no time in them
 	Domains     map[string]Clock  // those whose default may read the time
+	Checked     map[string]Clock  // see CheckClock
 	Operators   []struct {
 		Name     string
 		Function uint32

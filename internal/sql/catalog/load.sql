@@ -137,6 +137,8 @@ SELECT json_build_object(
         CASE WHEN NOT builtin THEN pg_get_function_arguments(p.oid) END AS arguments,
         CASE WHEN NOT builtin THEN pg_get_function_result(p.oid) END AS result,
         CASE WHEN NOT builtin THEN prosrc END AS source, CASE WHEN prosecdef THEN pg_get_userbyid(proowner) END AS definer,
+        CASE WHEN NOT builtin AND lanname IN ('sql', 'plpgsql') AND e.oid IS NULL AND prosrc ~* 'current_(date|time)|localtime'
+            THEN cleave.shared(prosrc COLLATE "default") END AS shared,
         CASE WHEN NOT builtin THEN concat(prosqlbody, proargdefaults,
             ' :funcid ' || a.aggtransfn::oid, ' :funcid ' || a.aggfinalfn::oid) END AS tree
     FROM pg_proc p JOIN pg_namespace n ON n.oid = pronamespace JOIN pg_language l ON l.oid = prolang
@@ -154,6 +156,15 @@ SELECT json_build_object(
 'Domains', (SELECT json_object_agg(typname, clock) FROM (
     SELECT typname, max(CASE WHEN typdefaultbin::text ~ 'SQLVALUEFUNCTION :op [0-8] |funcid \d{5}' THEN 2 ELSE 1 END) AS clock
     FROM pg_type WHERE typdefaultbin::text ~ 'SQLVALUEFUNCTION :op [0-8] |funcid (1299|2647|2648|\d{5,}) ' GROUP BY 1) x),
+
+'Checked', (WITH RECURSIVE holders (type, clock) AS (
+    SELECT contypid, CASE WHEN conbin::text ~ 'SQLVALUEFUNCTION :op [0-8] ' THEN 2 WHEN conbin::text ~ 'funcid (1299|2647|2648) ' THEN 1 ELSE 0 END
+    FROM pg_constraint WHERE contypid >= 16384 AND conbin::text ~ 'SQLVALUEFUNCTION :op [0-8] |funcid (1299|2647|2648|\d{5,}) '
+    UNION SELECT CASE WHEN casttarget >= 16384 THEN casttarget ELSE castsource END, 0 FROM pg_cast JOIN pg_proc p ON p.oid = castfunc WHERE castfunc >= 16384 AND probin IS NULL
+    UNION SELECT holder, clock FROM holders, LATERAL (
+        SELECT objid FROM pg_depend WHERE (refclassid, refobjid, classid) = ('pg_type'::regclass, type, 'pg_type'::regclass)
+        UNION ALL SELECT reltype FROM pg_depend JOIN pg_class c ON c.oid = objid WHERE (refclassid, refobjid, classid) = ('pg_type'::regclass, type, 'pg_class'::regclass)) h (holder))
+    SELECT json_object_agg(typname, clock) FROM (SELECT typname, max(clock) AS clock FROM holders JOIN pg_type t ON t.oid = type GROUP BY 1) x),
 
 'Operators', (SELECT json_agg(x) FROM (
     SELECT oprname AS name, oprcode::oid::int8 AS function FROM pg_operator WHERE oid >= 16384

@@ -67,7 +67,9 @@ DECLARE
     last text := lower(substring(right(code, 80) FROM '[\w$\x80-\U0010ffff.]*$'));
     head text;
 BEGIN
-    IF right(code, 1) = ')' THEN
+    IF code ~* format('\mselect\s+into\s+(strict\s+)?%1$s(\s*[,.]\s*%1$s)*$', '([\w$\x80-\U0010ffff]+|"[^"]+")') THEN -- PL/pgSQL takes that clause out
+        RETURN false;
+    ELSIF right(code, 1) = ')' THEN
         head := left(code, -1);
         WHILE head ~ '\([^()]*\)' LOOP
             head := regexp_replace(head, '\([^()]*\)', '_', 'g');
@@ -82,14 +84,21 @@ BEGIN
         OR last IN (SELECT word FROM pg_get_keywords() WHERE catcode IN ('R', 'T')));
 END $f$;
 
+-- Says whether the word between two pieces of bare code is a name that PL/pgSQL reads itself. To it, these keywords are names like any other.
+CREATE FUNCTION cleave.names_variable(before text, after text) RETURNS boolean LANGUAGE sql IMMUTABLE STRICT
+RETURN after ~* '^\s*%\s*(row)?type\M'
+    OR before ~* '(;|(?<![\w$.])(declare|begin|loop|for|foreach|open|close|fetch|move|exit|continue|diagnostics))$'
+    OR before ~ '<<$' AND after ~ '^\s*>>'
+    OR before ~* '\minto(\s+strict)?(\s*[\w$\x80-\U0010ffff."]+\s*,)*$|\mget\s+(\w+\s+)?diagnostics\M[^;]*,$';
+
 -- Returns SQL that calls the functions of this file, of 26_process_id.sql, and with ids of 26_transaction_id.sql.
--- A schema that it takes out stays as a comment.
+-- A schema that it takes out stays as a comment. Routers parse what this makes of a function, and so know of any keyword that it leaves.
 CREATE FUNCTION cleave.shared(rest text, ids boolean DEFAULT true) RETURNS text LANGUAGE plpgsql IMMUTABLE STRICT SET search_path = pg_catalog, pg_temp AS $f$
 DECLARE
     code    text := cleave.bare_code(rest);
     pattern text := format('(?<![\w$\x80-\U0010ffff])(?:((?:(?:%1$s+|"[^"]+")\s*\.\s*)?"?pg_catalog"?\s*\.\s*)?'
         '"?(?:txid_current|pg_current_xact_id|pg_backend_pid)"?\s*\(\s*\)'
-        '|(?:current_(?:timestamp|date|time)|localtime(?:stamp)?)(?!%1$s)(?:\s*\()?)', '[\w$\x80-\U0010ffff]');
+        '|(?:current_(?:timestamp|date|time)|localtime(?:stamp)?)(?!%1$s)(?:\s*\(\s*\d+\s*\))?)', '[\w$\x80-\U0010ffff]');
     done   text := '';
     passed text := '';
     at     int;
@@ -97,6 +106,8 @@ DECLARE
     bare   text;
     token  text;
     schema text;
+    word   text;
+    typed  text;
 BEGIN
     LOOP
         at := regexp_instr(code, pattern, 1, 1, 0, 'i');
@@ -105,15 +116,19 @@ BEGIN
         before := rtrim(passed || left(code, at - 1), E' \t\n\r\f');
         token := substr(rest, at, length(bare));
         schema := left(token, coalesce(length((regexp_match(bare, pattern, 'i'))[1]), 0));
+        word := lower(substring(bare FROM '(?i)^(?:current|local)\w+'));
+        typed := CASE WHEN NOT ids OR done || left(rest, at) ~ '\nAS \$(function|procedure)x*\$' THEN -- in a source, where RETURN QUERY compares precisions
+            regexp_replace(regexp_replace(word, '^current_(.*)', '\1tz'), '^local', '') || substring(bare FROM '\(.*') END;
         done := done || left(rest, at - 1) || CASE
             WHEN right(before, 2) ~ '(?<!\.)\.$' THEN token -- another schema's function, or a column
-            WHEN bare LIKE '%)' AND CASE WHEN bare ~* 'pg_backend_pid'
+            WHEN word IS NULL AND CASE WHEN bare ~* 'pg_backend_pid'
                 THEN cleave.finds_itself(split_part(before, ';', -1), split_part(substr(code, at + length(bare)), ';', 1)) ELSE NOT ids END THEN token
-            WHEN bare LIKE '%)' THEN 'cleave.' || CASE WHEN schema = '' THEN '' WHEN schema = 'pg_catalog.' THEN ' '
+            WHEN word IS NULL THEN 'cleave.' || CASE WHEN schema = '' THEN '' WHEN schema = 'pg_catalog.' THEN ' '
                 WHEN schema ~* '^"?pg_catalog"?\s*\.\s*$' THEN '/*' || schema || '*/'
                 ELSE '/*x' || encode(convert_to(schema, 'UTF8'), 'hex') || '*/' END || substr(token, length(schema) + 1)
-            WHEN bare NOT LIKE '%(' AND cleave.awaits_label(before) THEN token
-            ELSE 'cleave.' || token || CASE WHEN bare LIKE '%(' THEN '' ELSE '()' END END;
+            WHEN bare LIKE '%)' THEN coalesce('CAST(/*cleave*/ cleave.' || token || ' AS pg_catalog.' || typed || ' /*cleave*/)', 'cleave.' || token)
+            WHEN cleave.awaits_label(before) OR cleave.names_variable(before, substr(code, at + length(bare))) THEN token
+            ELSE 'cleave.' || token || '()' END;
         passed := passed || left(code, at - 1 + length(bare));
         rest := substr(rest, at + length(bare));
         code := substr(code, at + length(bare));
@@ -142,6 +157,7 @@ DECLARE
     done  text := '';
     at    int;
     ends  int;
+    nests int;
     depth int;
 BEGIN
     LOOP
@@ -150,12 +166,14 @@ BEGIN
         ends := at - 1;
         depth := 0;
         LOOP
-            ends := regexp_instr(code, '[][();]|(?<![\w$.])(into|using|loop)(?![\w$])', ends + 1, 1, 0, 'i');
-            EXIT WHEN ends = 0 OR depth = 0 AND substr(code, ends, 1) NOT IN ('(', '[');
-            depth := depth + CASE WHEN substr(code, ends, 1) IN ('(', '[') THEN 1 WHEN substr(code, ends, 1) IN (')', ']') THEN -1 ELSE 0 END;
+            ends := regexp_instr(code, '[][();]|(?<![\w$.])(into|using|loop|case|end)(?![\w$])', ends + 1, 1, 0, 'i');
+            nests := CASE WHEN substr(code, ends, 1) ~* '[[(c]' THEN 1 WHEN substr(code, ends, 1) ~* '[])e]' THEN -1 ELSE 0 END;
+            EXIT WHEN ends = 0 OR depth = 0 AND nests <= 0;
+            depth := depth + nests;
         END LOOP;
         EXIT WHEN ends = 0;
-        done := done || left(source, at - 1) || ' cleave.shared_query((SELECT ' || substr(source, at, ends - at) || ')::pg_catalog.text /*cleave*/)';
+        done := done || CASE WHEN nests < 0 THEN left(source, ends - 1) -- it is a column, within an expression
+            ELSE left(source, at - 1) || ' cleave.shared_query((SELECT ' || substr(source, at, ends - at) || ')::pg_catalog.text /*cleave*/)' END;
         source := substr(source, ends);
         code := substr(code, ends);
     END LOOP;
@@ -172,6 +190,7 @@ BEGIN
         RETURN sql;
     END IF;
     sql := replace(replace(sql, ' cleave.shared_query((SELECT ', ''), ')::pg_catalog.text /*cleave*/)', '');
+    sql := regexp_replace(sql, 'CAST\(/\*cleave\*/ | AS pg_catalog\.time\w*\([\s\d]+\) /\*cleave\*/\)', '', 'g');
     FOREACH keyword IN ARRAY '{current_timestamp,current_date,current_time,localtimestamp,localtime}'::text[] LOOP
         sql := regexp_replace(sql, format('cleave\."%s"(\(\))?', keyword), upper(keyword), 'g');
         sql := regexp_replace(sql, format('cleave\.(%s)\M(\(\))?', keyword), '\1', 'gi');
@@ -216,6 +235,10 @@ BEGIN
     UNION ALL
     SELECT format('ALTER DOMAIN %s SET DEFAULT %s', oid::regtype, pg_get_expr(typdefaultbin, 0)), typdefaultbin::text
     FROM pg_type WHERE typtype = 'd' AND (NOT only_new OR cleave.is_recent(xmin)) AND typnamespace IN (TABLE schemas) AND cleave.reads_time(typdefaultbin)
+    UNION ALL
+    SELECT format('ALTER DOMAIN %s DROP CONSTRAINT %2$I; ALTER DOMAIN %1$s ADD CONSTRAINT %2$I CHECK (%3$s) NOT VALID; SELECT cleave.mark_check_valid(%5$L, %2$L, %4$L)',
+        contypid::regtype, conname, pg_get_expr(conbin, 0), convalidated, contypid), conbin::text
+    FROM pg_constraint WHERE contypid >= 16384 AND (NOT only_new OR cleave.is_recent(xmin)) AND connamespace IN (TABLE schemas) AND cleave.reads_time(conbin)
     UNION ALL
     SELECT format('ALTER TABLE %s DROP CONSTRAINT %2$I, ADD CONSTRAINT %2$I %3$s NOT VALID; '
         'SELECT cleave.mark_check_valid(%5$L, %2$L, %4$L)',
@@ -272,6 +295,20 @@ BEGIN
     END IF;
 END $$;
 
+-- Defines a PL/pgSQL routine for a moment, to hear PostgreSQL's own parser. That runs none of its code, but it must find the types that it declares.
+CREATE FUNCTION cleave.has_bad_syntax(definition text) RETURNS boolean LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp SET check_function_bodies = off AS $$
+DECLARE
+    routine oid;
+    path    text := (SELECT string_agg(quote_ident(nspname), ', ') || ', pg_temp' FROM pg_namespace WHERE nspname !~ '^pg_');
+    earlier tid[] := ARRAY(SELECT ctid FROM pg_proc WHERE oid >= 16384);
+BEGIN
+    PERFORM cleave.run_own_ddl(definition);
+    SELECT oid INTO routine FROM pg_proc WHERE oid >= 16384 AND ctid NOT IN (SELECT unnest(earlier));
+    PERFORM set_config('check_function_bodies', 'on', true), set_config('search_path', path, true), plpgsql_validator(routine);
+    RAISE 'to undo it';
+EXCEPTION WHEN syntax_error THEN RETURN true; WHEN OTHERS THEN RETURN false;
+END $$;
+
 CREATE FUNCTION cleave.share_time(scope oid[] DEFAULT cleave.ddl_scope()) RETURNS void LANGUAGE plpgsql
 SET search_path = pg_catalog, pg_temp SET jit = off SET enable_seqscan = off SET check_function_bodies = off
 SET extra_float_digits = 3 SET DateStyle = 'ISO' SET IntervalStyle = 'postgres' AS $$
@@ -279,19 +316,24 @@ DECLARE
     definition text;
     parsed     text;
     checked    regtype;
+    before     text; -- of PL/pgSQL
 BEGIN
     IF (SELECT first FROM cleave.meta) THEN
         RETURN;
     END IF;
-    FOR definition, parsed, checked IN
-        SELECT shared, trees, cleave.checked_constant(trees) FROM cleave.time_readers(scope),
-            cleave.shared(CASE WHEN original ~ '^CREATE[^\n]*\n( RETURNS [^\n]*\n)? LANGUAGE plpgsql\n' THEN cleave.shared_executes(original) ELSE original END) shared
+    FOR definition, parsed, checked, before IN
+        SELECT shared, trees, cleave.checked_constant(trees), CASE WHEN plpgsql THEN original END
+        FROM cleave.time_readers(scope), regexp_like(original, '^CREATE[^\n]*\n( RETURNS [^\n]*\n)? LANGUAGE plpgsql\n') plpgsql,
+            cleave.shared(CASE WHEN plpgsql THEN cleave.shared_executes(original) ELSE original END) shared
         WHERE shared <> original
     LOOP
         IF checked IS NOT NULL THEN
             RAISE feature_not_supported USING
                 MESSAGE = format('a definition that reads the time cannot have a constant of type %s, which holds a domain with checks', checked),
                 DETAIL = left(cleave.unshared(definition), 200), HINT = 'Write the value with ARRAY[...] or ROW(...), and not as a string.';
+        ELSIF before IS NOT NULL AND cleave.has_bad_syntax(definition) AND NOT cleave.has_bad_syntax(before) THEN
+            RAISE feature_not_supported USING MESSAGE = 'a routine uses the name of CURRENT_TIME or its like where cleave cannot tell it from the keyword',
+                DETAIL = left(before, 200), HINT = 'Rename that variable, or put its name in double quotes.';
         END IF;
         PERFORM cleave.define_again(definition, parsed);
     END LOOP;
@@ -301,4 +343,4 @@ BEGIN
             'BEGIN RETURN pg_catalog.jsonb_populate_record(NEW, pg_catalog.jsonb_build_object(TG_ARGV[0], pg_catalog.now())); END'));
     END LOOP;
 END $$;
-REVOKE ALL ON FUNCTION cleave.time_readers, cleave.define_again, cleave.share_time FROM PUBLIC;
+REVOKE ALL ON FUNCTION cleave.time_readers, cleave.define_again, cleave.has_bad_syntax, cleave.share_time FROM PUBLIC;
