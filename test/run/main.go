@@ -111,7 +111,7 @@ func summarise(results []result) (text string, allPassed bool) {
 	count := map[verdict]int{}
 	for _, r := range results {
 		if count[r.verdict]++; r.verdict == failed {
-			text += fmt.Sprintf("failed, with its output in %s:\n\tmake test ONLY='%s'\n%s", r.test.logPath(), r.test, r.reason())
+			text += fmt.Sprintf("failed after %.1f s, in which %s; its output is in %s:\n\tmake test ONLY='%s'\n%s", r.wall.Seconds(), r.pressure, r.kept, r.test, r.reason())
 		}
 	}
 	return text + fmt.Sprintf("%d passed, %d failed, %d skipped\n", count[passed], count[failed], count[skipped]), count[failed] == 0

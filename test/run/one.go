@@ -27,15 +27,21 @@ type result struct {
 	start
 	verdict   verdict
 	output    string
+	kept      string // the file that has it, after a failure
 	wall, cpu time.Duration
+	pressure  pressure
 }
 
 func (s start) run(ctx context.Context) result {
-	r, began := result{start: s}, time.Now()
+	r, began, before := result{start: s}, time.Now(), readPressure()
 	err := r.execute(ctx)
-	r.wall = time.Since(began)
+	r.wall, r.pressure = time.Since(began), readPressure().since(before)
 	if r.verdict = judge(s.test.name, r.output); err != nil {
 		r.verdict, r.output = failed, r.output+err.Error()
+	}
+	if r.verdict == failed { // where no later run overwrites it
+		r.kept = strings.TrimSuffix(r.test.logPath(), "log") + began.Format("failed-20060102-150405.log")
+		_ = os.Rename(r.test.logPath(), r.kept) // the output is printed too
 	}
 	return r
 }
