@@ -35,6 +35,23 @@ func TestRandomStatements(t *testing.T) {
 	}
 }
 
+func TestRandomStatementsOverEmptyTablesInBusyStores(t *testing.T) {
+	g := &generator{Rand: rand.New(rand.NewPCG(*firstSeed, 1))}
+	p := newPair(t, g.schema())
+	p.keepStoresBusy()
+	p.betweenFlips(g, *firstSeed, func() {
+		table, s := g.pick(g.relations[:tableCount]...), g.read()
+		if g.IntN(2) == 0 {
+			s.sql = fmt.Sprintf("SELECT *, (SELECT count(*) FROM %s WHERE %s) FROM (%s) q", g.pick(g.relations...), g.pick("1 = 0", "id < 0", "true"), s.sql)
+		}
+		p.same("DELETE FROM " + table)
+		for range 3 { // the first run learns that the stores are busy
+			p.compare(t, s)
+		}
+		p.same(g.fill(table))
+	})
+}
+
 // betweenFlips spreads the tables over the stores, and then alternates rounds of transactions with flips.
 func (p *pair) betweenFlips(g *generator, seed uint64, transaction func()) {
 	tables := g.relations[:tableCount]

@@ -205,7 +205,13 @@ func (c *compiler) newScan(node *pg.Node, table *catalog.Relation, store int) *i
 	return it
 }
 
-// inline puts a view's query in its place.
+// hasRowSecurity looks at a table's partitions too, for which it stands in a plan.
+func hasRowSecurity(table *catalog.Relation) bool {
+	return table.RowSecurity || slices.ContainsFunc(table.Children, hasRowSecurity)
+}
+
+// inline puts a view's query in its place. That means the same only if the caller reads its tables as its owner does, so any other
+// view is sealed: see owner.go.
 func (c *compiler) inline(s *scope, node *pg.Node, view *catalog.Relation, reads []*catalog.Relation) *item {
 	n := node.GetRangeVar()
 	query, err := c.viewQuery(view)
@@ -224,7 +230,7 @@ func (c *compiler) inline(s *scope, node *pg.Node, view *catalog.Relation, reads
 	if c.within != nil {
 		use.reader = c.within.table.Owner
 	}
-	secured := slices.ContainsFunc(reads, func(r *catalog.Relation) bool { return r.RowSecurity })
+	secured := slices.ContainsFunc(reads, hasRowSecurity)
 	first, private := len(c.scans), view.Owner != c.Role && c.namesPrivate(view)
 	switch {
 	case view.SecurityInvoker && private && c.within == nil:

@@ -124,7 +124,7 @@ func (c *compiler) narrowBy(to, by operand, form string, equality bool) {
 		t, okT := c.export(to.expr, "t", func(*pg.ColumnRef) *catalog.Column { return target.column })
 		k, okK := c.export(by.expr, "k", func(*pg.ColumnRef) *catalog.Column { return key })
 		switch condition := fmt.Sprintf(form, t, k); {
-		case !okT || !okK:
+		case !okT || !okK || to.grouped && !c.joinKeepsGroups(target.column, by, strings.Fields(form)[1]):
 		case by.source == nil && target.scan.within == nil:
 			target.scan.filters = append(target.scan.filters, "EXISTS (SELECT FROM "+by.list+" WHERE "+condition+")")
 		case by.source == nil || target.scan == by.source.scan:

@@ -190,6 +190,9 @@ func (r *runner) readBetween(ctx context.Context, p *plan) (outcome, error) {
 	if len(others) > 1 {
 		return open, nil
 	}
+	if err := r.admitIdle(ctx, p); err != nil {
+		return open, err
+	}
 	barrier := barrierFor(pinned, others)
 	if len(others) == 1 && p.fetches[others[0]].optimistic.isLate() {
 		if err := r.readOpen(ctx, p, others, barrier); err != nil || !r.fetched[others[0]].isSmall() {
@@ -218,6 +221,19 @@ func (r *runner) readBetween(ctx context.Context, p *plan) (outcome, error) {
 	}
 	err := prove()
 	return second.outcome(), err
+}
+
+// admitIdle has the stores check the privileges for the fetches that no pass will run.
+func (r *runner) admitIdle(ctx context.Context, p *plan) error {
+	pipelines := map[int]*pipeline{}
+	for scan, f := range p.fetches {
+		if f.optimistic.isLate() && p.isIdle(scan, r.fetched) {
+			q := r.bind(f.query, nil)
+			q.SQL += " LIMIT 0"
+			pipelineTo(pipelines, f.store).add(q, nil)
+		}
+	}
+	return r.send(ctx, pipelines)
 }
 
 // lone is an open fetch that was lately all that mattered, as when a key has no row. Its barrier then need not follow a

@@ -198,7 +198,11 @@ func (c *compiler) asOwner(view *scan, cursor, sql string, slots []slot) stateme
 			value, err := analyze.PrintExpression(&pg.Node{Node: &pg.Node_TypeCast{TypeCast: cast}})
 			c.fail(err)
 			values = append(values, "cleave.exact_text("+value+")")
-			cast.Arg, err = analyze.ParseExpression(fmt.Sprintf("$1[%d]", len(values)))
+			text := fmt.Sprintf("$1[%d]", len(values))
+			if _, typ, _ := strings.Cut(value, "::"); cast.TypeName.ArrayBounds != nil {
+				text = exactValue(text, typ)
+			}
+			cast.Arg, err = analyze.ParseExpression(text)
 			c.fail(err)
 		}
 	}

@@ -44,11 +44,15 @@ func schemasOf(col *catalog.Column) []string {
 
 // unnamed is unpacked for a column whose type the caller cannot name, or else "".
 func (s *scan) unnamed(col *catalog.Column, element string) string {
-	if !slices.ContainsFunc(schemasOf(col), func(schema string) bool { return slices.Contains(s.private, schema) }) {
+	if !slices.ContainsFunc(append(schemasOf(col), schemasOf(base(col))...), func(schema string) bool { return slices.Contains(s.private, schema) }) {
 		return ""
 	}
 	sample := s.table.Columns[slices.IndexFunc(s.table.Columns, func(own *catalog.Column) bool { return own == col || own.Base == col })]
-	return fmt.Sprintf("cleave.typed_like((NULL::%s).%s, %s)", s.table.Qualified, sample.Quoted, element)
+	function := "exact_value"
+	if _, itself := carriers[base(col).TypeOID]; itself {
+		function = "typed_like"
+	}
+	return fmt.Sprintf("cleave.%s((NULL::%s).%s, %s)", function, s.table.Qualified, sample.Quoted, element)
 }
 
 // namesPrivate says whether a view's query names something in a schema that the caller may not use.

@@ -6,7 +6,6 @@ import (
 
 	pg "github.com/pganalyze/pg_query_go/v6"
 
-	"cleave/internal/sql/analyze"
 	"cleave/internal/sql/catalog"
 )
 
@@ -243,24 +242,10 @@ func (c *compiler) filter(s *scope, condition *pg.Node, r reach, required map[*i
 func (c *compiler) passesTo(columns []column, condition *pg.Node, nullable bool) bool {
 	for _, col := range columns {
 		if !slices.EqualFunc(col.targets, columns[0].targets, func(a, b origin) bool { return a.scan == b.scan }) ||
-			col.grouped && !comparesPlainly(condition) {
+			col.grouped && !every(col.targets, func(o origin) bool { return c.filterKeepsGroups(o.column, condition) }) {
 			return false
 		}
 		nullable = nullable || col.nullable || col.grouped
 	}
 	return !nullable || c.rejectsNull(condition, allNull)
-}
-
-// comparesPlainly says whether a condition cannot tell equal values apart.
-func comparesPlainly(condition *pg.Node) bool {
-	bare := func(n *pg.Node) bool { return n.GetColumnRef() != nil || find[*pg.ColumnRef](n) == nil }
-	switch n := analyze.Unwrap(condition).(type) {
-	case *pg.BoolExpr:
-		return every(n.Args, comparesPlainly)
-	case *pg.NullTest:
-		return bare(n.Arg)
-	case *pg.A_Expr:
-		return bare(n.Lexpr) && bare(n.Rexpr)
-	}
-	return bare(condition)
 }

@@ -10,6 +10,7 @@ import (
 	"github.com/jackc/pgx/v5/pgtype"
 	pg "github.com/pganalyze/pg_query_go/v6"
 
+	"cleave/internal/pg/literal"
 	"cleave/internal/pg/sqlstate"
 	"cleave/internal/sql/analyze"
 	"cleave/internal/sql/catalog"
@@ -23,7 +24,8 @@ type carrier struct {
 	bytes int
 }
 
-// carriers are the types that travel as themselves. Any other travels as text.
+// carriers are the types that travel as themselves. Any other travels as a text that reads back as the same value, whatever
+// the session's settings and the application's casts. A value that has no such text is refused.
 var carriers = map[uint32]carrier{
 	pgtype.BoolOID: {"bool", 1}, pgtype.Int2OID: {"int2", 2}, pgtype.Int4OID: {"int4", 4}, pgtype.Int8OID: {"int8", 8},
 	pgtype.Float4OID: {"float4", 4}, pgtype.Float8OID: {"float8", 8}, pgtype.NumericOID: {"numeric", 0},
@@ -48,7 +50,7 @@ func arrayType(c *catalog.Column) string {
 }
 
 // packed returns the element for a column of row t.
-func packed(c *catalog.Column) string {
+func (s *scan) packed(c *catalog.Column) string {
 	b := base(c)
 	switch carrier, ok := carriers[b.TypeOID]; {
 	case c == place:
@@ -57,10 +59,25 @@ func packed(c *catalog.Column) string {
 		return "t." + c.Quoted + "::" + carrier.name
 	case ok:
 		return "t." + c.Quoted
-	case b.Category == "E" || b.TypeOID == pgtype.JSONOID || b.TypeOID == pgtype.JSONBOID:
-		return "t." + c.Quoted + "::pg_catalog.text"
+	case b.TypeOID == pgtype.JSONOID || b.TypeOID == pgtype.JSONBOID:
+		return "t." + c.Quoted + "::" + b.Type + "::pg_catalog.text"
+	case b.Category == "E" || b.TypeOID < firstUserOID && b.TypeOID != tsqueryArrayOID:
+		return "cleave.exact_text(t." + c.Quoted + ")"
 	}
-	return "cleave.exact_text(t." + c.Quoted + ")"
+	return fmt.Sprintf("cleave.checked_text(t.%s, (SELECT cleave.column_misprints(cleave.relation(%s, %s), %s)))",
+		c.Quoted, literal.Text(s.table.Schema), literal.Text(s.table.Name), literal.Text(c.Name))
+}
+
+const tsqueryOID, tsqueryArrayOID = 3615, 3645
+
+// castsExactly says whether a cast of an element gives its value, and nothing else.
+func castsExactly(b *catalog.Column) bool {
+	return b.TypeOID < firstUserOID && b.Category != "A" && b.Category != "C" && b.TypeOID != pgtype.XMLOID && b.TypeOID != tsqueryOID
+}
+
+// exactValue reads what cleave.exact_text has printed.
+func exactValue(text, typ string) string {
+	return "cleave.exact_value(NULL::" + typ + ", " + text + ")"
 }
 
 // unpacked returns an element as the column's own type. A cast to a domain would check the value again, and a stored one
@@ -72,12 +89,17 @@ func (s *scan) unpacked(c *catalog.Column, element string) string {
 	if value := s.unnamed(c, element); value != "" {
 		return value
 	}
-	value := element + "::" + c.Type
-	if c.Domain {
+	value := element
+	if b := base(c); !castsExactly(b) {
+		value = exactValue(element, b.Type)
+	}
+	if value += "::" + c.Type; c.Domain {
 		value = fmt.Sprintf("CASE WHEN %s IS NULL THEN (NULL::%s).%s ELSE %s END", element, s.table.Qualified, c.Quoted, value)
 	}
 	if c.Collation != "" {
 		return value + " COLLATE " + c.Collation
+	} else if c.TypeOID == pgtype.NameOID { // the cast would leave it the text's
+		return value + ` COLLATE pg_catalog."C"`
 	}
 	return value
 }
@@ -231,7 +253,7 @@ func (s *scan) elements() (list []string, size string) {
 	size = "8"
 	for i, col := range s.results() {
 		name := fmt.Sprint("c", i)
-		list, size = append(list, packed(col)+" AS "+name), size+" + "+sizeOf(col, name)
+		list, size = append(list, s.packed(col)+" AS "+name), size+" + "+sizeOf(col, name)
 	}
 	return list, size
 }

@@ -85,7 +85,7 @@ func (c *compiler) asSettings(setters *[]statement) arraySource {
 		value := c.asParams(&slots)(s, typ)
 		*setters = append(*setters, c.statement(setSQL(s.setting(), "cleave.exact_text("+value+")"), slots...))
 		// The subquery keeps the planner from reading the setting before it is set.
-		return fmt.Sprintf("(SELECT nullif(pg_catalog.current_setting('%s'), '')::%s)", s.setting(), typ)
+		return "(SELECT " + exactValue("nullif(pg_catalog.current_setting('"+s.setting()+"'), '')", typ) + ")"
 	}
 }
 

@@ -22,7 +22,7 @@ var sums = map[uint32]uint32{
 var times = []uint32{pgtype.DateOID, pgtype.TimestampOID, pgtype.TimestamptzOID}
 
 // summarize has a table's own store compute a select that only totals its rows, so that one row is fetched. The scan
-// becomes a scan of that row.
+// becomes a scan of that row, which is there even if a filter is false.
 func (c *compiler) summarize(s *scope, n *pg.SelectStmt, columns []column, f filtering) {
 	if len(n.FromClause) != 1 || len(s.items) != 1 || s.items[0].scan == nil || n.HavingClause != nil ||
 		len(slices.Concat(n.GroupClause, n.SortClause, n.DistinctClause, n.LockingClause, n.WindowClause)) > 0 {
@@ -57,7 +57,7 @@ func (c *compiler) summarize(s *scope, n *pg.SelectStmt, columns []column, f fil
 
 	summary.Qualified = "(SELECT " + strings.Join(results, ", ") + source.selection(nil) + ")"
 	n.WhereClause = nil
-	source.links, source.values, source.top = nil, nil, nil
+	source.links, source.values, source.top, source.void = nil, nil, nil, false
 	source.summarized = source.table
 	source.table, source.summary, source.filters, source.only, source.aliases = summary, true, nil, false, nil
 	for i, col := range summary.Columns {

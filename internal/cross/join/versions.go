@@ -116,5 +116,5 @@ func (s *scan) fetchedVersions() []string {
 // hasNewVersions returns the condition that one of the scan's rows is not as it was on the cut.
 func (s *scan) hasNewVersions(source arraySource) string {
 	return fmt.Sprintf("EXISTS (SELECT pg_catalog.unnest((SELECT %s%s)) EXCEPT SELECT pg_catalog.unnest(%s))",
-		s.versions(packed), s.selection(source), source(slot{s.index, len(s.results()) + 2}, "pg_catalog.uuid[]"))
+		s.versions(s.packed), s.selection(source), source(slot{s.index, len(s.results()) + 2}, "pg_catalog.uuid[]"))
 }

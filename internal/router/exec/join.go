@@ -123,9 +123,9 @@ func (a *across) run(r *state.Request) (tag string, err error) {
 	switch {
 	case a.proof != nil:
 		tag, err = a.besideProof(p, &rewritten, evaluate)
-	case len(r.Writes) == 0:
+	case len(r.Writes) == 0 && (len(r.Rereads) == 0 || a.snapshotted != nil):
 		tag, err = evaluate()
-	default: // its triggers and constraints read after the cut
+	default: // its functions, triggers and constraints read after the cut
 		tag, err = x.Watching(p, r, func() (string, error) {
 			if err := x.Tx.AwaitBarrier(p, r.Plan); err != nil {
 				return "", err
@@ -256,7 +256,7 @@ func (a *across) rewrite(r *state.Request) (home int, query wire.Query, err erro
 	switch {
 	case tx.Frozen != nil:
 		err = a.hold()
-	case r.Alone && (tx.Isolation == txn.RepeatableRead || !r.MayWrite && !r.Advisory && len(r.Locks) == 0):
+	case r.Alone && (tx.Isolation == txn.RepeatableRead || hasOneSnapshot(r.Plan)):
 		err = a.takeSnapshots(r, request)
 	default:
 		request.Cut, request.Afterwards = a.cut, func(queries []wire.Query) { a.afterwards = queries }
@@ -268,8 +268,13 @@ func (a *across) rewrite(r *state.Request) (home int, query wire.Query, err erro
 	return join.Rewrite(x.Tx.Context(), request)
 }
 
-// takeSnapshots makes a statement that is a whole transaction REPEATABLE READ, which it cannot tell from READ
-// COMMITTED. Its home can then read its own tables as of the cut.
+// hasOneSnapshot says whether a statement cannot tell REPEATABLE READ from READ COMMITTED.
+func hasOneSnapshot(p *analyze.Plan) bool {
+	return !p.MayWrite && !p.Advisory && len(p.Locks)+len(p.Rereads) == 0
+}
+
+// takeSnapshots makes a statement that is a whole transaction REPEATABLE READ.
+// Its home can then read its own tables as of the cut.
 func (a *across) takeSnapshots(r *state.Request, request join.Request) error {
 	x := a.x
 	a.ownBegin, x.Tx.Begin = x.Tx.Begin, "BEGIN ISOLATION LEVEL REPEATABLE READ"

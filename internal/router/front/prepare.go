@@ -1,6 +1,7 @@
 package front
 
 import (
+	"fmt"
 	"slices"
 	"strconv"
 	"strings"
@@ -123,7 +124,7 @@ func (s *session) evaluateArguments(st *statement, arguments []*pg.Node) ([][]by
 		if err != nil {
 			return nil, err
 		}
-		texts, columns = append(texts, text), append(columns, "cleave.exact_text($"+strconv.Itoa(i+1)+")")
+		texts, columns = append(texts, text), append(columns, fmt.Sprintf("cleave.checked_text($%d, cleave.misprints(pg_catalog.pg_typeof($%[1]d)))", i+1))
 	}
 	// A store's own EXECUTE converts the arguments as the client's would.
 	list := strings.Join(texts, ", ")

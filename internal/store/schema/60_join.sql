@@ -1,9 +1,47 @@
 -- Helpers for statements that read several stores.
 
--- Prints a value so that any session reads it back exactly.
-CREATE FUNCTION cleave.exact_text(value anyelement) RETURNS text LANGUAGE sql STABLE STRICT
-SET search_path = pg_catalog, pg_temp SET extra_float_digits = 3 SET DateStyle = 'ISO' SET IntervalStyle = 'postgres'
-AS $$ SELECT format('%s', value) $$;
+-- Prints a value so that cleave.exact_value reads it back the same in any session, unless its type cleave.misprints.
+CREATE FUNCTION cleave.exact_text(value anyelement) RETURNS text LANGUAGE plpgsql STABLE STRICT
+SET search_path = pg_catalog, pg_temp SET extra_float_digits = 3 SET DateStyle = 'ISO' SET IntervalStyle = 'postgres' AS $$
+DECLARE
+    base    regtype := pg_typeof(coalesce(value, NULL)); -- which takes a domain off
+    printed text;
+BEGIN
+    IF base <> ALL ('{xml, xml[], tsquery}'::regtype[]) THEN
+        RETURN format('%s', value);
+    END IF;
+    EXECUTE format('SELECT concat(%s)', format(cleave.printable(base), '$1')) INTO printed USING value;
+    RETURN printed;
+END $$;
+
+-- Reads a text as the type of a null sample. That is by the type's input function, since no cast can start from cstring.
+CREATE FUNCTION cleave.exact_value(INOUT sample anyelement, printed text) LANGUAGE plpgsql STABLE
+SET array_nulls = on SET xmloption = content SET client_min_messages = warning AS $$
+BEGIN
+    IF printed IS NOT NULL THEN
+        sample := pg_catalog.textout(printed);
+    END IF;
+END $$;
+
+-- Says whether a type has values that no text stands for.
+CREATE FUNCTION cleave.misprints(given regtype) RETURNS boolean LANGUAGE sql STABLE SET search_path = pg_catalog, pg_temp
+AS $$ SELECT cleave.printable(cleave.base_type(given)) IS NULL $$;
+
+CREATE FUNCTION cleave.column_misprints(relation regclass, name name) RETURNS boolean LANGUAGE sql STABLE SET search_path = pg_catalog, pg_temp
+AS $$ SELECT cleave.misprints(atttypid) FROM pg_attribute WHERE (attrelid, attname) = (relation, name) $$;
+
+-- Is cleave.exact_text, but fails for such a value if its type is in doubt.
+CREATE FUNCTION cleave.checked_text(value anyelement, in_doubt boolean) RETURNS text LANGUAGE plpgsql STABLE STRICT AS $$
+DECLARE
+    printed pg_catalog.text := cleave.exact_text(value);
+BEGIN
+    IF in_doubt AND NOT pg_catalog.record_image_eq(ROW(value), ROW(cleave.exact_value(value, printed))) THEN
+        RAISE feature_not_supported USING
+            MESSAGE = pg_catalog.format('a value of type %s would change on its way to another store', pg_catalog.pg_typeof(value)),
+            HINT = 'Give its xml or tsquery a column of its own, or keep the statement''s tables in one store.';
+    END IF;
+    RETURN printed;
+END $$;
 
 -- Finds a relation whatever schemas the caller may use.
 CREATE FUNCTION cleave.relation(schema name, relation name) RETURNS regclass LANGUAGE sql STABLE SET search_path = pg_catalog, pg_temp AS $$
