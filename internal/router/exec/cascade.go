@@ -1,6 +1,7 @@
 package exec
 
 import (
+	"cmp"
 	"slices"
 	"strconv"
 	"strings"
@@ -32,7 +33,7 @@ func (x *Executor) Cascade(p *txn.Participant, table *catalog.Relation, access f
 	if len(homes) > 1 {
 		return sqlstate.Errorf(sqlstate.Unsupported, "a cascade to %s fires triggers that use both store %s and store %s", table, homes[0].Name, homes[1].Name)
 	}
-	if err := x.Tx.AwaitBarrier(p, r.Plan); err != nil {
+	if err := cmp.Or(x.guardRecalls(r), x.Tx.AwaitBarrier(p, r.Plan)); err != nil {
 		return err
 	}
 	x.NoteUse(p, r)
@@ -40,29 +41,48 @@ func (x *Executor) Cascade(p *txn.Participant, table *catalog.Relation, access f
 	if table.RowSecurity {
 		queries = append([]wire.Query{x.requireActorUnseen(table, r.Plan)}, queries...)
 	}
+	if err := x.runAction(p, r, queries); err != nil {
+		return err
+	}
+	x.noteLaterCode(r)
+	if err := x.keepLeftovers(r); err != nil {
+		return err
+	}
+	return x.Keys.Enforcer().Ran(x.Tx.Context(), r.Plan)
+}
+
+// guardRecalls keeps an action's triggers from taking a currval that their connection lacks for one that the session lacks.
+func (x *Executor) guardRecalls(r *state.Request) error {
+	if r.LastValue {
+		if err := x.Sequences.SupplySequences(r); err != nil {
+			return err
+		}
+	}
+	return x.Sequences.GuardRecalls(r)
+}
+
+// runAction is RunInside for the queries that r stands for.
+func (x *Executor) runAction(p *txn.Participant, r *state.Request, queries []wire.Query) error {
 	if err := x.Tx.Open(p); err != nil {
 		return err
 	}
-	x.queueBeforeUses(p, r)
+	defer func(last *txn.Participant, outplanned bool) { x.Tx.Last, x.Attempt.Outplanned = last, outplanned }(x.Tx.Last, x.Attempt.Outplanned)
+	x.QueueAhead(p, r)
 	for i := range queries {
 		p.Conn().QueueSilent(&queries[i])
 	}
 	x.queueAfterUses(p, r)
 	x.QueueSchemaCheck(p, r)
-	defer func(ofStatement bool) { x.Attempt.Outplanned = ofStatement }(x.Attempt.Outplanned)
 	x.Attempt.Outplanned = false
-	_, err = x.Tx.Send(p, &x.relay)
+	_, err := x.Tx.Send(p, &x.relay)
 	if err = x.Tx.Confirm(txn.Run{At: p.Store, Routed: x.Tx.View, Plan: r.Plan}, x.confirmScans(err)); err != nil {
 		x.NoteFailed(p, r)
 		return err
 	}
-	if r.RanAt = p; x.Attempt.Outplanned {
-		if err := x.CatchUp(p, []*state.Request{r}, nil); err != nil {
-			return err
-		}
+	if x.Attempt.Outplanned {
+		return x.CatchUp(p, []*state.Request{r}, r)
 	}
-	x.noteLaterCode(r)
-	return x.Keys.Enforcer().Ran(x.Tx.Context(), r.Plan)
+	return nil
 }
 
 // requireActorUnseen fails a cascade that cannot run as its table's owner, if the triggers in its plan could tell.

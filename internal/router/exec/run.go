@@ -288,6 +288,14 @@ func (x *Executor) AfterStatement(r *state.Request) error {
 	if err := x.confirmCopy(r); err != nil {
 		return err
 	}
+	if err := x.keepLeftovers(r); err != nil {
+		return err
+	}
+	return x.Keys.CheckKeysAfter(r)
+}
+
+// keepLeftovers sees to the settings, signals and temporary objects that its code has left.
+func (x *Executor) keepLeftovers(r *state.Request) error {
 	if r.SessionState {
 		if err := x.FollowSessionState(r); err != nil {
 			return err
@@ -296,10 +304,7 @@ func (x *Executor) AfterStatement(r *state.Request) error {
 	if err := x.sendSignals(r); err != nil {
 		return err
 	}
-	if err := x.NoteTemporary(r); err != nil {
-		return err
-	}
-	return x.Keys.CheckKeysAfter(r)
+	return x.NoteTemporary(r)
 }
 
 // Resume asks an open portal for more rows.

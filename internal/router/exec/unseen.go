@@ -27,15 +27,8 @@ func (x *Executor) queueUnseen(p *txn.Participant, r *state.Request) {
 		}
 	}
 	for _, action := range r.State.Cascades {
-		at := x.Tx.View.Place(action.Table.Group).Store
-		if at == nil {
-			continue
-		}
 		if sequences.Draws(action.Plan) {
 			x.Sequences.Miss(action.Plan)
-		}
-		if action.SessionState { // the commit reads back what has lasted
-			x.Keeper.RiskCascade(x.Tx.Participant(at), action.Plan)
 		}
 	}
 }
