@@ -86,7 +86,8 @@ func New(stores *store.Set, b *barrier.Barrier) *Cutter {
 // snapshots. It runs on the caller's goroutine. If the cut cannot be confirmed it is called again, and must then
 // discard what it took before. It asks for that with xact.ErrUngated. Do returns its other errors as they are, and 40001 if no cut can be had.
 func (c *Cutter) Do(ctx context.Context, tables []xact.Table, snapshot func(context.Context) error) error {
-	return c.do(ctx, tables, func(context.Context) error { return nil }, snapshot)
+	until := time.Now().Add(patience)
+	return c.do(ctx, tables, func(ctx context.Context) error { return c.awaitDecided(ctx, tables, until) }, snapshot)
 }
 
 // do calls prepare before each try.
@@ -98,6 +99,8 @@ func (c *Cutter) do(ctx context.Context, tables []xact.Table, prepare, snapshot 
 		r := &reader{tables, limit, brake, make(chan struct{}), make(chan struct{}), make(chan error, 1)}
 		if unready := prepare(ctx); unready == nil {
 			c.enqueue(r)
+		} else if errors.Is(unready, ErrDisbanded) {
+			return unready
 		} else {
 			time.AfterFunc(time.Millisecond, func() { r.verdict <- unready })
 		}

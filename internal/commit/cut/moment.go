@@ -1,6 +1,7 @@
 package cut
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -55,9 +56,12 @@ func (m *Moment) Leave() {
 	}
 }
 
-// Moment returns one after the call, at which the tables show whole transactions only. It fails as Do does.
+// Moment returns one after the call, at which the tables show whole transactions only. It fails as Do does, or with ErrDisbanded.
 // Booked is told which it will be, before its cut begins.
 func (c *Cutter) Moment(ctx context.Context, tables []xact.Table, booked func(*Moment)) (*Moment, error) {
+	if err := c.awaitDecided(ctx, tables, time.Now().Add(patience)); err != nil {
+		return nil, cmp.Or(context.Cause(ctx), noCut(err))
+	}
 	round := c.laneFor(c.keyOf(tables)).Join(func(m *Moment) {
 		if m.wanted == nil {
 			m.wanted, m.end = context.WithCancel(c.stores.Context())
@@ -108,7 +112,13 @@ func (c *Cutter) laneFor(key string) *combine.Lane[Moment] {
 func (c *Cutter) export(m *Moment) error {
 	m.Leave()
 	c.moments <- struct{}{}
-	err := c.do(m.wanted, m.tables, m.connect, m.snapshot)
+	tries := 0
+	err := c.do(m.wanted, m.tables, func(ctx context.Context) error {
+		if tries++; tries > 1 && c.lacksDecider(m.tables) {
+			return ErrDisbanded
+		}
+		return m.connect(ctx)
+	}, m.snapshot)
 	if err != nil {
 		m.end()
 	}

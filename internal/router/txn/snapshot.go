@@ -252,7 +252,11 @@ func (tx *Tx) AwaitMoment(participants []*Participant, tables []xact.Table, miss
 			return nil, err
 		}
 	}
-	return tx.cluster.cutter.Moment(tx.ctx, tables, booked)
+	moment, err := tx.cluster.cutter.Moment(tx.ctx, tables, booked)
+	if errors.Is(err, cut.ErrDisbanded) {
+		return nil, ErrMomentGone
+	}
+	return moment, err
 }
 
 // ShareMoment begins those participants on its snapshots. Each then runs first, which must send its pipeline.
