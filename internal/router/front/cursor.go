@@ -11,6 +11,7 @@ import (
 	"cleave/internal/router/state"
 	"cleave/internal/router/txn"
 	"cleave/internal/sql/analyze"
+	"cleave/internal/sql/catalog"
 	"cleave/internal/store"
 )
 
@@ -36,7 +37,11 @@ func (s *session) declare(r *state.Request) (string, error) {
 		if s.Cursors == nil {
 			s.Cursors = map[string]state.Cursor{}
 		}
-		s.Cursors[r.Name] = state.Cursor{Store: r.RanAt.Store, Held: r.Hold, Declared: s.Tx.Started, Source: r.Statement}
+		elsewhere := func(rel *catalog.Relation) bool { return s.Tx.View.Place(rel.Group).Store != r.RanAt.Store }
+		s.Cursors[r.Name] = state.Cursor{
+			Store: r.RanAt.Store, Held: r.Hold, Declared: s.Tx.Started, Source: r.Statement,
+			Fetched: slices.ContainsFunc(r.Reads, elsewhere), LoggedAt: len(s.Tx.Log),
+		}
 	}
 	return tag, err
 }
@@ -96,6 +101,9 @@ func (s *session) useCursor(r *state.Request) (string, error) {
 		return "CLOSE CURSOR", nil
 	}
 	p, source, err := s.findCursor(r.Name)
+	if err == nil && !closes {
+		err = s.BeginReading(r.Name)
+	}
 	if err != nil {
 		return "", err
 	}

@@ -2,7 +2,9 @@ package state
 
 import (
 	"cmp"
+	"regexp"
 	"slices"
+	"strings"
 	"time"
 
 	"cleave/internal/pg/sqlstate"
@@ -19,6 +21,33 @@ type Cursor struct {
 	Twice    bool              // functions have opened one of this name in another store too
 	Declared time.Time         // when its transaction started
 	Source   analyze.Statement // its DECLARE, if the client sent that
+
+	Fetched  bool // it has rows of other stores, and has yet to be read
+	LoggedAt int  // the length of its transaction's log then
+}
+
+// feltByFetches matches the built-in settings that can change which rows a fetch finds.
+var feltByFetches = regexp.MustCompile(`(?i)^(|role|session_authorization|timezone|datestyle|intervalstyle|lc_.*|extra_float_digits|bytea_output)$`)
+
+// BeginReading comes before a read of a cursor. PostgreSQL runs its query from the first, under the settings of that time.
+func (s *Session) BeginReading(name string) error {
+	c := s.Cursors[name]
+	if !c.Fetched || !c.Declared.Equal(s.Tx.Started) {
+		return nil
+	}
+	felt := func(setting string) bool {
+		return feltByFetches.MatchString(setting) || c.Source.State.AsksSetting && strings.Contains(setting, ".")
+	}
+	for _, l := range s.Tx.Log[min(c.LoggedAt, len(s.Tx.Log)):] {
+		if slices.ContainsFunc(l.Locals, felt) || l.Origin != nil && felt(l.Origin.Name) {
+			e := sqlstate.Errorf(sqlstate.Unsupported, "cursor %q spans stores, and a setting has changed since its rows were fetched", name)
+			e.Hint = "Change the setting before DECLARE."
+			return e
+		}
+	}
+	c.Fetched = false
+	s.Cursors[name] = c
+	return nil
 }
 
 // opening is the view under which a transaction may first have opened a cursor or portal.
