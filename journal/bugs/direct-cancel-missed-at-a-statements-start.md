@@ -7,4 +7,7 @@
   The sleep could also take a `REPEATABLE READ` transaction's snapshot early, during a `LOCK`. It is left out there.
 - **Test.** "signals" in `TestSessionsKeepTheirOwnState`.
 - **Cost.** A session that has called `pg_backend_pid()` makes one more round trip to the first store for each statement elsewhere.
-- **Left.** While the router fetches rows, that connection is used in between, and is idle in the gaps. A cancel in a statement's own text, or by the protocol, is never missed.
+- **A later fix (N26).** It was also idle for as long as a statement waited for its cut, and now sleeps then too. See `test/finds/sql/direct-cancel-is-lost-during-a-cut.py`.
+- **No difference.** In the first 10 ms of a wait for a store, nothing of the statement has reached any. PostgreSQL likewise drops a cancel that overtakes its statement on the network.
+- **Left.** While the router fetches rows, that connection is used in between, and is idle in the gaps: `direct-cancel-is-lost-between-fetches.py` is expected to fail.
+  A process that only sleeps would close them, but then `pg_backend_pid()` would not name the one that holds the session's locks. A cancel in a statement's own text, or by the protocol, is never missed.

@@ -315,6 +315,7 @@ func (a *across) dropSnapshots() {
 }
 
 func (a *across) cut(ctx context.Context, snapshot func(context.Context) error) error {
+	defer a.listener.use(ownWait)()
 	if err := a.x.Tx.Cut(ctx, a.tables, snapshot); err != nil {
 		return err
 	}

@@ -96,6 +96,9 @@ type listener struct {
 	stop          func() // is set during the sleep
 }
 
+// ownWait stands for a wait of the router's own, in the place of a store.
+const ownWait = -1
+
 // use comes before a pipeline to the store of that index, and returns what follows it. The listener may be nil.
 func (l *listener) use(at int) (done func()) {
 	if l == nil {
@@ -150,7 +153,7 @@ func (x *Executor) awaitingStores() (done func(error) error) {
 		return func(err error) error { return err }
 	}
 	l, sleeping := &listener{session: x, conn: conn}, make(chan func(), 1)
-	timer := time.AfterFunc(sleepAfter, func() { sleeping <- l.use(1) })
+	timer := time.AfterFunc(sleepAfter, func() { sleeping <- l.use(ownWait) })
 	return func(err error) error {
 		if !timer.Stop() {
 			(<-sleeping)()
