@@ -32,6 +32,7 @@ type Cluster struct {
 
 	ring    secret.Ring              // as in SecretFile
 	edition *atomic.Pointer[edition] // see Watch
+	node    *atomic.Pointer[string]  // see KeepNode
 }
 
 // Store is a managed group of nodes, or an external database with its own failover.

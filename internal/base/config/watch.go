@@ -28,7 +28,7 @@ type edition struct {
 
 // Watch makes Latest follow the file that c was loaded from, until ctx ends. It must come before any other use of c.
 func (c *Cluster) Watch(ctx context.Context, path string) {
-	c.edition = new(atomic.Pointer[edition])
+	c.edition, c.node = new(atomic.Pointer[edition]), new(atomic.Pointer[string])
 	c.publish(c)
 	read := c.stamp(path)
 	go func() {
@@ -47,6 +47,9 @@ func (c *Cluster) Watch(ctx context.Context, path string) {
 		}
 	}()
 }
+
+// KeepNode has a watched file ignored once it lacks the process's own node, whose store has been released and keeps its secret.
+func (c *Cluster) KeepNode(name string) { c.node.Store(&name) }
 
 // stamp changes with the cluster file, and with those that it names for its secrets.
 func (c *Cluster) stamp(path string) (stamp string) {
@@ -70,10 +73,15 @@ func (c *Cluster) reload(path string) error {
 	if next.Database != c.Database || next.Stores[0].Name != c.Stores[0].Name {
 		return errors.New("it names another database or first store")
 	}
+	if name := c.node.Load(); name != nil {
+		if _, err := next.Member(RoleNode, *name); err != nil {
+			return err
+		}
+	}
 	if !next.Secrets().WorksWith(c.Secrets()) {
 		return errors.New("it has another secret; `cleave rotate-secret` changes that in steps, and a process that has missed one must be restarted")
 	}
-	next.edition = c.edition
+	next.edition, next.node = c.edition, c.node
 	c.publish(next)
 	slog.Info("the cluster file has changed")
 	return nil

@@ -40,15 +40,36 @@ func Release(ctx context.Context, stores *store.Set, leaving *store.Store, admit
 		if err != nil {
 			return err
 		}
-		for _, outcome := range []error{errTrial, nil} {
+		enact := func(outcome error) error {
 			for _, g := range slices.Backward(grants) {
 				if err := held.enact(ctx, g, outcome); err != nil && !errors.Is(err, errTrial) {
 					return fmt.Errorf("store %s: %w", g.Store.Name, err)
 				}
 			}
+			return nil
 		}
-		return nil
+		if err := cmp.Or(enact(errTrial), requireSameTables(ctx, grants[0], leaving.Last(), held.Group)); err != nil {
+			return err
+		}
+		return enact(nil)
 	})
+}
+
+// requireSameTables refuses what direct DDL would spoil. A table or sequence that only the leaving store has is in no group, and would be
+// dropped. One of the group that it has renamed would leave its placeholders behind.
+func requireSameTables(ctx context.Context, first, leaving *store.Grant, group int) error {
+	for _, pair := range [][2]*store.Grant{{leaving, first}, {first, leaving}} {
+		var known, unknown []string
+		if err := pair[1].Pool.QueryRow(ctx, `SELECT ARRAY(SELECT relation::text FROM cleave.placements)`).Scan(&known); err != nil {
+			return err
+		}
+		err := pair[0].Pool.QueryRow(ctx, `SELECT ARRAY(SELECT relation::text FROM cleave.placements WHERE (group_id = $1) = $2 EXCEPT SELECT unnest($3::text[]) ORDER BY 1)`,
+			group, pair[0] == first, known).Scan(&unknown)
+		if err != nil || len(unknown) > 0 {
+			return cmp.Or(err, fmt.Errorf("only store %s has %s; undo the DDL that bypassed the routers, and run it through one", pair[0].Store.Name, strings.Join(unknown, ", ")))
+		}
+	}
+	return nil
 }
 
 // released is a group that leaves with its store.

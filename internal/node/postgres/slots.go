@@ -45,8 +45,13 @@ func (p *Process) tendSlots(ctx context.Context, step func(*pgx.Conn) error) {
 			}
 		}
 		var level string
-		if err = conn.QueryRow(ctx, `SHOW wal_level`).Scan(&level); err == nil && level != "logical" {
+		var plain bool // as after a release, when nothing would move the keeper on
+		if err = conn.QueryRow(ctx, `SELECT current_setting('wal_level'), to_regnamespace('cleave') IS NULL`).Scan(&level, &plain); err == nil && level != "logical" {
 			break
+		} else if err == nil && plain {
+			p.lacksKeeper.Store(false)
+			p.keepsSlots.Store(false)
+			_, err = conn.Exec(ctx, `SELECT pg_drop_replication_slot(slot_name) FROM pg_replication_slots WHERE slot_name = $1`, keeper)
 		} else if err == nil {
 			err = step(conn)
 		}

@@ -17,6 +17,7 @@ func init() { commands = append(commands, nodeCommand, switchoverCommand) }
 func nodeCommand(a *app) *cobra.Command {
 	var options node.Options
 	cmd := a.roleCommand(config.RoleNode, "Run and supervise one PostgreSQL of a store", func(ctx context.Context, r role) error {
+		r.cluster.KeepNode(r.name)
 		r.Ready(func(ctx context.Context) error { return node.Ready(ctx, r.cluster, r.name) })
 		go recovery.KeepBackups(ctx, r.cluster, r.name)
 		return node.Run(ctx, r.cluster, r.name, options)

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"os"
 	"slices"
 
 	"github.com/spf13/cobra"
@@ -33,6 +34,10 @@ func releaseCommand(a *app) *cobra.Command {
 		name := own.Stores[0].Name
 		if slices.Contains(c.StoreNames(), name) || own.Database != c.Database || own.Secrets() != c.Secrets() {
 			return fmt.Errorf("%s must have this cluster's database and secret, and its first store, %s, must not be in this cluster's file", args[0], name)
+		}
+		ours, _ := os.Stat(c.SecretFile)
+		if theirs, _ := os.Stat(own.SecretFile); os.SameFile(ours, theirs) && own.Stores[0].External == "" {
+			return fmt.Errorf("a rotation would overwrite the store's secret; give %s a copy of %s", args[0], c.SecretFile)
 		}
 		if err := confirm(cmd, fmt.Sprintf("The routers will no longer have the tables of store %s, and it cannot come back.", name)); err != nil {
 			return err

@@ -52,7 +52,8 @@ func (all Samples) Add(plan *analyze.Plan, s Sample) {
 	}
 }
 
+// onlyReads leaves out every volatile function, since no rollback undoes what some do, such as reading a slot.
 func onlyReads(p *analyze.Plan) bool {
 	return p.Kind == analyze.Select && len(p.Reads) > 1 && len(p.Writes)+len(p.Locks)+len(p.Sequences) == 0 &&
-		!p.MayWrite && !p.Opaque && !p.Advisory && !p.Notifies && !p.SessionState && !p.SystemCatalog && !p.Temp && !p.Unknown
+		!p.State.Volatile && !p.MayWrite && !p.Opaque && !p.Advisory && !p.Notifies && !p.SessionState && !p.SystemCatalog && !p.Temp && !p.Unknown
 }
