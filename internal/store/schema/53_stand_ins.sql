@@ -45,16 +45,21 @@ $$;
 
 -- PostgreSQL runs a key's checks and actions as the table's owner, free of row security. Where row security binds the owner too,
 -- that takes a role with the owner's privileges and BYPASSRLS.
+CREATE FUNCTION cleave.unbound_owner(relation oid) RETURNS name LANGUAGE sql STABLE SET search_path = pg_catalog, pg_temp AS $$
+    SELECT CASE WHEN relforcerowsecurity AND NOT (rolsuper OR rolbypassrls) THEN 'cleave_keys_' || md5(relowner::regrole::text) ELSE rolname END
+    FROM pg_class c JOIN pg_roles r ON r.oid = relowner WHERE c.oid = relation
+$$;
+
+-- Makes that role, if need be.
 CREATE FUNCTION cleave.key_actor(relation regclass) RETURNS regrole LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
 DECLARE
+    actor text := quote_ident(cleave.unbound_owner(relation));
     owner regrole := (SELECT relowner FROM pg_class WHERE oid = relation);
-    actor name := 'cleave_keys_' || md5(owner::text);
 BEGIN
-    IF NOT (SELECT relforcerowsecurity FROM pg_class WHERE oid = relation)
-        OR (SELECT rolsuper OR rolbypassrls FROM pg_roles WHERE oid = owner) THEN
-        RETURN owner;
-    ELSIF to_regrole(actor) IS NULL THEN
-        EXECUTE format('CREATE ROLE %I NOLOGIN BYPASSRLS IN ROLE %s', actor, owner);
+    IF to_regrole(actor) IS NULL THEN
+        EXECUTE format('CREATE ROLE %s NOLOGIN BYPASSRLS IN ROLE %s', actor, owner);
+    ELSIF NOT pg_has_role(to_regrole(actor), owner, 'MEMBER') THEN -- the owner has been dropped and made again
+        EXECUTE format('GRANT %s TO %s', owner, actor);
     END IF;
     RETURN to_regrole(actor);
 END $$;

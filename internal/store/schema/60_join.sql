@@ -112,7 +112,16 @@ END $$;
 CREATE FUNCTION cleave.latest_place(place text) RETURNS text LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
 DECLARE
     relation oid := split_part(place, ' ', 1);
+    caller   name := coalesce(nullif(current_setting('role'), 'none'), session_user);
 BEGIN
+    IF has_any_column_privilege(caller, relation, 'SELECT') THEN
+        NULL;
+    ELSIF NOT EXISTS (
+        WITH RECURSIVE elders (elder) AS (SELECT relation UNION SELECT inhparent FROM elders JOIN pg_inherits ON inhrelid = elder)
+        SELECT FROM elders WHERE has_any_column_privilege(caller, elder, 'SELECT'))
+    THEN
+        RAISE insufficient_privilege USING MESSAGE = format('permission denied for table %s', relation::regclass);
+    END IF;
     RETURN relation || ' ' || currtid2(relation::regclass::text, split_part(place, ' ', 2)::tid);
 END $$;
 
@@ -205,44 +214,6 @@ CREATE FUNCTION cleave.reads_alike(view regclass) RETURNS boolean LANGUAGE sql S
         WHERE v.oid = view AND NOT (has_table_privilege(v.relowner, t.oid, 'SELECT')
             AND has_table_privilege(t.oid, 'SELECT') AND has_schema_privilege(t.relnamespace, 'USAGE')))
 $$;
-
--- Gives each role that owns a view a function that opens cursors as that role, and takes it from the others.
--- The role owns the function too, and could make it run as its caller or under another path, so the body checks.
-CREATE FUNCTION cleave.provide_readers() RETURNS void LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
-DECLARE
-    r record;
-BEGIN
-    IF NOT (SELECT rolsuper FROM pg_roles WHERE rolname = current_user) THEN -- nobody else can give one away, or move a group
-        RETURN;
-    END IF;
-    FOR r IN
-        WITH wanted AS (
-            SELECT DISTINCT relowner AS owner, pg_get_userbyid(relowner) AS role, 'read_as_' || md5(pg_get_userbyid(relowner)) AS name
-            FROM pg_rewrite, LATERAL (SELECT * FROM pg_class WHERE oid = ev_class OFFSET 0) c
-            WHERE ev_class >= 16384 AND relkind = 'v' AND relpersistence <> 't' AND relnamespace <> 'cleave'::regnamespace
-        ), present AS (
-            SELECT proowner AS owner, proname::text AS name FROM pg_proc
-            WHERE pronamespace = 'cleave'::regnamespace AND proname LIKE 'read\_as\_%'
-        )
-        SELECT name, role FROM wanted w FULL JOIN present p USING (owner, name) WHERE w.name IS NULL OR p.name IS NULL
-        ORDER BY role NULLS FIRST
-    LOOP
-        PERFORM cleave.run_own_ddl(CASE WHEN r.role IS NULL THEN format('DROP FUNCTION cleave.%I', r.name) ELSE format(
-            'CREATE FUNCTION cleave.%1$I(c refcursor, query text, arguments text[], OUT value text) LANGUAGE plpgsql SECURITY DEFINER '
-            'SET search_path = pg_catalog, pg_temp AS %2$L; REVOKE ALL ON FUNCTION cleave.%1$I FROM PUBLIC; '
-            'ALTER FUNCTION cleave.%1$I OWNER TO %3$I', r.name, format($body$
-            BEGIN
-                IF current_user OPERATOR(pg_catalog.<>) %L THEN
-                    RAISE object_not_in_prerequisite_state USING MESSAGE = 'a function of cleave''s no longer runs as its owner';
-                ELSIF c IS NULL THEN
-                    EXECUTE query INTO value USING arguments;
-                ELSE
-                    OPEN c NO SCROLL FOR EXECUTE query USING arguments;
-                END IF;
-            END $body$, r.role), r.role) END);
-    END LOOP;
-END $$;
-REVOKE ALL ON FUNCTION cleave.provide_readers FROM PUBLIC;
 
 -- Opens a cursor with the privileges and row security of a view's owner. With no cursor, it returns the query's value.
 -- Partitions are not pruned, as that would evaluate a policy's current_user before the cursor is read.

@@ -1,15 +1,9 @@
 -- Proves that the tables which a write's policies read are as they were on its cut. See internal/cross/join/steady.go.
 
--- Planning a query folds the functions in its table's indexes and statistics, and those must not run as cleave's user.
-CREATE FUNCTION cleave.plans_own_code(relation regclass) RETURNS boolean LANGUAGE sql STABLE SET search_path = pg_catalog, pg_temp AS $$
-    SELECT EXISTS (SELECT FROM (SELECT relation UNION SELECT relid FROM pg_partition_tree(relation)) t (part)
-        WHERE cleave.trees_of(part) ~ ':(op)?funcid \d{5}|:opno \d{5}')
-$$;
-
 -- Says whether it is cheaper, or else necessary, to keep the tables' writers out than to scan them.
 CREATE FUNCTION cleave.is_better_held(given text, tables text[]) RETURNS boolean LANGUAGE sql SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
     SELECT cleave.require_token(given);
-    SELECT EXISTS (SELECT FROM unnest(tables) t WHERE cleave.plans_own_code(t::regclass)) OR (
+    SELECT EXISTS (SELECT FROM unnest(tables) t WHERE cleave.scanner_of(t::regclass) IS NULL) OR (
         SELECT sum(pg_relation_size(part)) > 16 << 20 FROM unnest(tables) t, LATERAL (SELECT t::regclass UNION SELECT relid FROM pg_partition_tree(t::regclass)) p (part));
 $$;
 
@@ -18,14 +12,13 @@ CREATE FUNCTION cleave.versions_digest(tables text[]) RETURNS text LANGUAGE plpg
 DECLARE
     relation regclass;
     digest   text := '';
-    part     text;
 BEGIN
     FOREACH relation IN ARRAY tables::regclass[] LOOP
-        IF cleave.plans_own_code(relation) THEN
+        IF cleave.scanner_of(relation) IS NULL THEN
             RETURN NULL;
         END IF;
-        EXECUTE format('SELECT concat(count(*), '' '', bit_xor(hash_record_extended(ROW(tableoid, ctid, xmin), 0)), '' '') FROM %s', cleave.key_table(relation)) INTO part;
-        digest := digest || part;
+        digest := digest || (cleave.scan(relation,
+            'SELECT ARRAY[count(*), bit_xor(hash_record_extended(ROW(tableoid, ctid, xmin), 0))]::text[] FROM ' || cleave.key_table(relation), NULL))::text;
     END LOOP;
     RETURN cleave.time_signature('digest ' || digest);
 END $$;

@@ -13,7 +13,7 @@ BEGIN
         PERFORM cleave.arm_capture(c.group_id, c.relation, c.layout);
     END LOOP;
     PERFORM cleave.drop_key_functions(id, true), cleave.build_stand_in(s) FROM cleave.stand_ins s WHERE stage > 0 OR made_from IS NOT NULL;
-    FOR reader IN SELECT oid FROM pg_proc WHERE pronamespace = 'cleave'::regnamespace AND starts_with(proname, 'read_as_') LOOP
+    FOR reader IN SELECT oid FROM pg_proc WHERE pronamespace = 'cleave'::regnamespace AND proname ~ '^(read|scan)_as_' LOOP
         EXECUTE format('DROP FUNCTION %s', reader);
     END LOOP;
     IF reader IS NOT NULL OR EXISTS (SELECT FROM cleave.split) THEN

@@ -27,9 +27,8 @@ BEGIN
     PERFORM set_config('cleave.relay', 'on', true);
     FOR one IN SELECT oid FROM pg_class WHERE oid = ANY (doomed) AND relkind = 'r' LOOP -- one that a direct client has made is in no group
         EXECUTE format('LOCK ONLY %s', one::regclass);
-        EXECUTE format('SELECT %L FROM ONLY %1$s LIMIT 1', one::regclass) INTO lost;
-        IF lost IS NOT NULL THEN
-            RAISE dependent_objects_still_exist USING MESSAGE = format('table %s has rows here, and would be dropped; make it through a router, in the right group', lost);
+        IF pg_relation_size(one) > 0 THEN -- a query would run the functions in its indexes
+            RAISE dependent_objects_still_exist USING MESSAGE = format('table %s has rows here, and would be dropped; make it through a router, in the right group', one::regclass);
         END IF;
     END LOOP;
     FOREACH one IN ARRAY doomed LOOP
