@@ -28,3 +28,15 @@ job that was right before the split is silently wrong after it.
 
 The sample shop after a sale, 255,311 rows in four stores, took 1.2 s on a shared machine. The shop's checker found every
 acknowledged write in the restored database.
+
+## The order and the path
+
+The script once ran section by section, and loaded rows with every schema on its `search_path`, so that functions with bare names would work. That changed meanings. It now keeps `pg_dump`'s order and empty path.
+
+| For a function with bare names | Verdict |
+| --- | --- |
+| Fail, as `pg_dump`'s script does | Ordinary databases that restored would no longer. |
+| A path for the session, table by table | Definitions are parsed under it too. |
+| Compare the generated values with the source's | `COPY` cannot read them without planning, which runs the table's code as cleave. |
+| Add each schema in which a name occurs | Anyone could get a schema added, with a table named after a word in the function. |
+| **Lend the function the database's path and its own schema, unless one of its names is in two schemas** | Chosen. It goes by the words of its source, and of the functions that those name. A computed name is not seen. |

@@ -9,7 +9,7 @@ Now a query in the dump's own snapshot says what each entry needs, by catalog an
 | --- | --- |
 | Every extension's schema on the path, throughout | It changes a view that was made without them. |
 | Insert `SET search_path` at the comments in one script | A function's body can hold such a comment. |
-| **The schemas of the comparisons that this entry depends on** | Chosen. A definition that uses both meanings can still come out otherwise, so seeding compares the dependencies afterwards, and fails if they differ. A backup cannot, and is then as right as `pg_dump`'s. |
+| **The schemas of the comparisons that this entry depends on** | Chosen. A definition that uses both meanings can still come out otherwise, so seeding compares the dependencies afterwards, and fails if they differ. [So does a backup's script](bugs/backup-changes-a-definitions-meaning.md). |
 
 | For an heir's columns | Result |
 | --- | --- |

@@ -27,7 +27,7 @@ func dump(ctx context.Context, c *config.Cluster, from *store.Primary, target st
 	if _, err := conn.Exec(ctx, `BEGIN ISOLATION LEVEL REPEATABLE READ READ ONLY; SET search_path = ''; `+unconverted); err != nil {
 		return "", err
 	}
-	archive, err := pgdump.Take(ctx, c, from, conn, "--schema-only", "--no-publications")
+	archive, err := pgdump.Take(ctx, c, c.Stores[0], from, conn, "--schema-only", "--no-publications")
 	if errors.Is(err, pgdump.ErrSetup) {
 		return "", &UnfitError{target, err}
 	} else if err != nil {
@@ -35,7 +35,7 @@ func dump(ctx context.Context, c *config.Cluster, from *store.Primary, target st
 	}
 	defer archive.Remove()
 	var script strings.Builder
-	if err := archive.Script(ctx, &script); err != nil {
+	if err := archive.Script(ctx, &script, archive.Whole()); err != nil {
 		return "", err
 	}
 	if _, err := conn.Exec(ctx, `COMMIT`); err != nil {

@@ -4,11 +4,13 @@ import (
 	"context"
 	"crypto/rand"
 	"fmt"
+	"regexp"
 	"slices"
 	"strings"
 
 	"github.com/jackc/pgx/v5"
 
+	"cleave/internal/base/config"
 	"cleave/internal/pg/literal"
 	"cleave/internal/pg/sqlstate"
 	"cleave/internal/store"
@@ -183,21 +185,33 @@ func roleChanges(ctx context.Context, from, to *store.Grant, db querier) (undo, 
 }
 
 // RoleScript returns a script for psql that gives the database it runs in the first store's roles, as Roles does.
+// It leaves cleave's login as it is, if that exists there.
 func RoleScript(ctx context.Context, first *pgx.Conn) (string, error) {
-	database := rand.Text() // no name or value holds it
+	database, login := rand.Text(), first.Config().User // no name or value holds the former
 	statements, err := roleStatements(ctx, first, database)
-	script := []string{"BEGIN"}
+	script := []string{fmt.Sprintf("BEGIN;\nSELECT NOT EXISTS (SELECT FROM pg_catalog.pg_roles WHERE rolname = %s) AS login_is_new \\gset\n", literal.Text(login))}
 	for _, s := range statements {
+		sql := strings.Replace(s.SQL, `"`+database+`"`, `:"DBNAME"`, 1) + ";\n"
 		switch {
-		case s.Role == first.Config().User && !strings.HasPrefix(s.SQL, "GRANT"):
-		case strings.HasPrefix(s.SQL, "CREATE ROLE"):
-			script = append(script, "DO "+literal.Text("BEGIN "+s.SQL+"; EXCEPTION WHEN duplicate_object THEN END"))
+		case strings.HasPrefix(s.Role, keyActors) || strings.HasPrefix(sql, "CREATE ROLE "+keyActors):
+		case s.Role == login && !strings.HasPrefix(sql, "GRANT"):
+			if login == config.SystemUser { // what it owns needs its powers, but nobody needs to log in
+				sql = password.ReplaceAllString(sql, "PASSWORD NULL") + "ALTER ROLE " + login + " NOLOGIN;\n"
+			}
+			script = append(script, "\\if :login_is_new\n"+sql+"\\endif\n")
+		case strings.HasPrefix(sql, "CREATE ROLE"):
+			script = append(script, "DO "+literal.Text("BEGIN "+s.SQL+"; EXCEPTION WHEN duplicate_object THEN END")+";\n")
 		default:
-			script = append(script, strings.Replace(s.SQL, `"`+database+`"`, `:"DBNAME"`, 1))
+			script = append(script, sql)
 		}
 	}
-	return strings.Join(append(script, "COMMIT;\n"), ";\n"), err
+	return strings.Join(script, "") + "COMMIT;\n", err
 }
+
+// keyActors begins the names of the roles that cleave.key_actor makes.
+const keyActors = "cleave_keys_"
+
+var password = regexp.MustCompile(`PASSWORD '[^']*'`)
 
 func roleStatements(ctx context.Context, db querier, database string) ([]roleStatement, error) {
 	rows, _ := db.Query(ctx, rolesSQL, database)

@@ -34,6 +34,9 @@ func backupCommand(a *app) *cobra.Command {
 			if err != nil {
 				return fmt.Errorf("no backup was written: %w", err)
 			}
+			for _, warning := range sum.Warnings {
+				fmt.Fprintln(cmd.ErrOrStderr(), "warning:", warning)
+			}
 			return a.print(cmd, sum, func(w io.Writer) {
 				fmt.Fprintf(w, "Wrote %s: %d rows of %d tables in %d stores, as of %s.\n", args[0], sum.Rows, sum.Tables, sum.Stores, sum.Moment.Format(time.RFC3339))
 			})

@@ -6,6 +6,7 @@ import (
 	"regexp"
 	"slices"
 	"strconv"
+	"strings"
 
 	"github.com/jackc/pgx/v5"
 
@@ -19,6 +20,7 @@ type object struct{ Class, OID uint32 }
 type entry struct {
 	object
 	line string
+	rest string // of the line, which begins with its kind
 	mend mend
 }
 
@@ -104,17 +106,44 @@ func readMends(ctx context.Context, conn *pgx.Conn) (map[object]mend, error) {
 	return mends, err
 }
 
-var entryLine = regexp.MustCompile(`(?m)^\d+; (\d+) (\d+) (MATERIALIZED VIEW DATA )?.*\n`)
+var entryLine = regexp.MustCompile(`(?m)^\d+; (\d+) (\d+) (.*)\n`)
+
+// Part is some of a dump's entries, in order.
+type Part []entry
+
+// The passes in which pg_restore would give a whole dump.
+const (
+	mainPass = iota
+	privilegePass
+	triggerPass
+)
+
+var (
+	privileges    = regexp.MustCompile(`^(DEFAULT )?ACL `)
+	eventTriggers = regexp.MustCompile(`^((COMMENT|SECURITY LABEL) - )?EVENT TRIGGER `)
+	extras        = regexp.MustCompile(`^(BLOBS? |((COMMENT|SECURITY LABEL|ACL) - )?(PUBLICATION|LARGE OBJECTS?) )`)
+)
+
+func (e entry) pass() int {
+	const defaults = 2604 // pg_attrdef, whose entry could be DEFAULT in a schema named ACL
+	switch {
+	case privileges.MatchString(e.rest) && e.Class != defaults:
+		return privilegePass
+	case eventTriggers.MatchString(e.rest):
+		return triggerPass
+	}
+	return mainPass
+}
 
 // arrange returns the entries to restore, in order. Whoever restores rows sees to the materialized views.
-func arrange(list string, mends map[object]mend) (entries []entry) {
+func arrange(list string, mends map[object]mend) (entries Part) {
 	var listed []entry
 	siblings := map[string][]entry{}
 	for _, m := range entryLine.FindAllStringSubmatch(list, -1) {
 		class, _ := strconv.ParseUint(m[1], 10, 32)
 		oid, _ := strconv.ParseUint(m[2], 10, 32)
-		e := entry{object: object{uint32(class), uint32(oid)}, line: m[0]}
-		if e.mend = mends[e.object]; !e.mend.Own && (m[3] == "" || class != 0) {
+		e := entry{object: object{uint32(class), uint32(oid)}, line: m[0], rest: m[3]}
+		if e.mend = mends[e.object]; !e.mend.Own && (!strings.HasPrefix(e.rest, "MATERIALIZED VIEW DATA ") || class != 0) {
 			listed, siblings[e.mend.Siblings] = append(listed, e), append(siblings[e.mend.Siblings], e)
 		}
 	}
@@ -131,5 +160,34 @@ func arrange(list string, mends map[object]mend) (entries []entry) {
 		entries = append(entries, slices.SortedFunc(slices.Values(siblings[e.mend.Siblings]), func(a, b entry) int { return order(a.OID, b.OID) })...)
 		delete(siblings, e.mend.Siblings)
 	}
+	slices.SortStableFunc(entries, func(a, b entry) int { return a.pass() - b.pass() })
 	return entries
+}
+
+// Whole returns every entry.
+func (a *Archive) Whole() Part { return a.entries }
+
+// Extras returns the large objects and the publications.
+func (a *Archive) Extras() Part {
+	return slices.DeleteFunc(slices.Clone(a.entries), func(e entry) bool { return !extras.MatchString(e.rest) })
+}
+
+// Split cuts the whole where the rows belong, and before the event triggers. The dump's sections would not do: a view can need a key,
+// and a function that view.
+func (a *Archive) Split(ctx context.Context) (beforeRows, afterRows, triggers Part, _ error) {
+	list, err := a.list(ctx, "--section=post-data")
+	late := map[string]bool{}
+	for line := range strings.Lines(list) {
+		late[line] = true
+	}
+	rest := a.entries
+	take := func(while func(entry) bool) (part Part) {
+		for ; len(rest) > 0 && while(rest[0]); rest = rest[1:] {
+			part = append(part, rest[0])
+		}
+		return part
+	}
+	beforeRows = take(func(e entry) bool { return e.pass() == mainPass && !late[e.line] })
+	afterRows = take(func(e entry) bool { return e.pass() != triggerPass })
+	return beforeRows, afterRows, rest, err
 }

@@ -1,4 +1,4 @@
-// Package pgdump runs pg_dump on the first store, and leaves out all that is cleave's own.
+// Package pgdump runs pg_dump on a store, and leaves out all that is cleave's own.
 package pgdump
 
 import (
@@ -7,10 +7,10 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"net/url"
 	"os"
 	"os/exec"
 	"path/filepath"
-	"slices"
 	"strings"
 
 	"github.com/jackc/pgx/v5"
@@ -30,17 +30,14 @@ var (
 
 // Archive is a dump in a temporary directory.
 type Archive struct {
-	// Path, if set, ends the search_path of the scripts that are written from then on.
-	Path string
-
 	bin     pgbin.Dir
 	dir     string
-	entries []entry
+	entries Part
 }
 
-// Take dumps the first store as a connection's transaction sees it, in that connection's encoding, and with further options for
+// Take dumps a store as a connection's transaction sees it, in that connection's encoding, and with further options for
 // pg_dump. The transaction must be REPEATABLE READ, with an empty search_path. The caller must Remove the archive.
-func Take(ctx context.Context, c *config.Cluster, first *store.Primary, conn *pgx.Conn, options ...string) (*Archive, error) {
+func Take(ctx context.Context, c *config.Cluster, sc config.Store, from *store.Primary, conn *pgx.Conn, options ...string) (*Archive, error) {
 	bin, err := pgbin.Find(c.PGBin)
 	if err != nil {
 		return nil, fmt.Errorf("%w: %w", ErrSetup, err)
@@ -50,15 +47,15 @@ func Take(ctx context.Context, c *config.Cluster, first *store.Primary, conn *pg
 		return nil, err
 	}
 	a := &Archive{bin: bin, dir: dir}
-	if err := a.fill(ctx, c, first, conn, options); err != nil {
+	if err := a.fill(ctx, c, sc, from, conn, options); err != nil {
 		a.Remove()
 		return nil, err
 	}
 	return a, nil
 }
 
-func (a *Archive) fill(ctx context.Context, c *config.Cluster, first *store.Primary, conn *pgx.Conn, options []string) error {
-	address, err := first.URL(c, c.Stores[0])
+func (a *Archive) fill(ctx context.Context, c *config.Cluster, sc config.Store, from *store.Primary, conn *pgx.Conn, options []string) error {
+	address, err := relayURL(c, sc, from)
 	if err != nil {
 		return fmt.Errorf("%w: %w", ErrSetup, err)
 	}
@@ -75,33 +72,48 @@ func (a *Archive) fill(ctx context.Context, c *config.Cluster, first *store.Prim
 	if err != nil {
 		return err
 	}
-	password, err := store.Password(ctx, first.ConnConfig())
+	password, err := store.Password(ctx, from.ConnConfig())
 	if err != nil {
 		return err
 	}
 	dump := a.command(ctx, nil, "pg_dump", append(options, "--dbname", address, "--no-password", "--format=custom", "--file", a.path("archive"),
 		"--no-sync", "--snapshot", snapshot, "--encoding", conn.PgConn().ParameterStatus("client_encoding"),
 		"--exclude-schema=cleave", "--no-subscriptions", "--no-tablespaces", "--lock-wait-timeout=10s")...)
-	dump.Env = append(dump.Env, "PGPASSWORD="+password, "PGOPTIONS=-c cleave.relay=on") // which may lock placeholders
+	dump.Env = append(dump.Env, "PGPASSWORD="+password)
 	if err := run(dump); err != nil {
 		return err
 	}
-	var contents strings.Builder
-	if err := run(a.command(ctx, &contents, "pg_restore", "--list", a.path("archive"))); err != nil {
-		return err
-	}
-	a.entries = arrange(contents.String(), mends)
-	return nil
+	contents, err := a.list(ctx)
+	a.entries = arrange(contents, mends)
+	return err
 }
 
-// Script writes the archive as a script for psql, with further options for pg_restore.
-func (a *Archive) Script(ctx context.Context, w io.Writer, options ...string) error {
-	for rest := a.entries; len(rest) > 0; {
+// relayURL is for a connection that may lock placeholders.
+func relayURL(c *config.Cluster, sc config.Store, from *store.Primary) (string, error) {
+	address, err := from.URL(c, sc)
+	if err != nil {
+		return "", err
+	}
+	address, parameters, _ := strings.Cut(address, "?")
+	query, err := url.ParseQuery(parameters)
+	query.Set("options", query.Get("options")+" -c cleave.relay=on")
+	return address + "?" + strings.ReplaceAll(query.Encode(), "+", "%20"), err
+}
+
+func (a *Archive) list(ctx context.Context, options ...string) (string, error) {
+	var contents strings.Builder
+	err := run(a.command(ctx, &contents, "pg_restore", append(options, "--list", a.path("archive"))...))
+	return contents.String(), err
+}
+
+// Script writes a part as a script for psql.
+func (a *Archive) Script(ctx context.Context, w io.Writer, part Part) error {
+	for rest := part; len(rest) > 0; {
 		m, n := rest[0].mend, 1
 		for n < len(rest) && m.Shape == "" && rest[n].mend.Shape == "" && rest[n].mend.Path == m.Path && rest[n].mend.Method == m.Method && rest[n].mend.Passes == m.Passes {
 			n++
 		}
-		if err := a.write(ctx, w, rest[:n], options); err != nil {
+		if err := a.write(ctx, w, rest[:n]); err != nil {
 			return err
 		}
 		rest = rest[n:]
@@ -110,7 +122,7 @@ func (a *Archive) Script(ctx context.Context, w io.Writer, options ...string) er
 }
 
 // write is given entries that need the same mend.
-func (a *Archive) write(ctx context.Context, w io.Writer, entries []entry, options []string) error {
+func (a *Archive) write(ctx context.Context, w io.Writer, entries Part) error {
 	var list, heir strings.Builder
 	for _, e := range entries {
 		list.WriteString(e.line)
@@ -119,15 +131,15 @@ func (a *Archive) write(ctx context.Context, w io.Writer, entries []entry, optio
 		return err
 	}
 	m := entries[0].mend
-	m.Path = strings.Trim(m.Path+", "+a.Path, ", ")
 	script := &preamble{to: w, path: m.Path, method: cmp.Or(m.Method, "heap")}
 	if m.Shape != "" {
 		script.to = &heir
 	}
+	options := []string{"--use-list", a.path("list"), "--file=-"}
 	if !m.Passes {
-		options = append(slices.Clip(options), "--no-table-access-method")
+		options = append(options, "--no-table-access-method")
 	}
-	err := run(a.command(ctx, script, "pg_restore", slices.Concat(options, []string{"--use-list", a.path("list"), "--file=-", a.path("archive")})...))
+	err := run(a.command(ctx, script, "pg_restore", append(options, a.path("archive"))...))
 	if err == nil && !script.passed {
 		err = fmt.Errorf("%w: this pg_restore's scripts begin in an unknown way", ErrSetup)
 	}
