@@ -26,9 +26,9 @@ func newGuard(addr string, passwords func() []string) guard {
 	return guard{loopback: store.IsLoopback(addr), passwords: passwords}
 }
 
-// lenient is for the pages that show nothing of the application's data.
+// lenient is for the pages that show nothing of the application's data. Their password is another, since a scraper gives it to any server.
 func (g guard) lenient(passwords func() []string) guard {
-	return guard{g.loopback, func() []string { return slices.Concat(g.passwords(), passwords()) }, true}
+	return guard{g.loopback, passwords, true}
 }
 
 func (g guard) admits(r *http.Request) bool {

@@ -5,4 +5,4 @@
 - **Cause.** One guard served every page.
 - **Fix.** `/metrics` has a password of its own. On loopback the other pages ask for theirs unless the kernel says that the client's socket is root's or the process's own user's.
 - **Test.** `TestOnlyTheMetricsAreOpenToOtherUsersOfTheMachine`, and `test/e2e/access_test.go`.
-- **Cost.** Someone who reaches a loopback dashboard through SSH as another user must give the password. That password still opens `/metrics`, so that existing set-ups work.
+- **Cost.** Someone who reaches a loopback dashboard through SSH as another user must give the password.

@@ -96,7 +96,8 @@ func TestOutsideLoopbackNothingIsOpen(t *testing.T) {
 			plain, _ := get("http://"+addr+page, c.Config.Secret.HTTPPassword())
 			wrong, _ := get("https://"+addr+page, "guess")
 			right, _ := get("https://"+addr+page, c.Config.Secret.HTTPPassword())
-			assert.Equal(t, []int{http.StatusTemporaryRedirect, http.StatusUnauthorized, http.StatusOK}, []int{plain, wrong, right}, page)
+			assert.Equal(t, []int{http.StatusTemporaryRedirect, http.StatusUnauthorized}, []int{plain, wrong}, page)
+			assert.Equal(t, page != "/metrics", right == http.StatusOK, page)
 			watcher, _ := get("https://"+addr+page, c.Config.Secret.MetricsPassword())
 			assert.Equal(t, page == "/metrics", watcher == http.StatusOK, page)
 		}
