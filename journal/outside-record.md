@@ -12,6 +12,6 @@ The load had blind, locking and reading checkouts, amendments, restocks, migrati
 | 130, 0.9 | 15 | 176 | 154 | Held | Held | **A restore failed.** |
 | 140, 0.9 | 18 | 170 | 147 | Held | **2.3 s** after a primary's clock jumped | |
 
-So 478 faults were judged, of an intended 500. In both restores a store's recovery ran out of archived log before the point, which was in one case seven minutes later. None of these failures has been traced.
+So 478 faults were judged, of an intended 500. In both restores a store's recovery ran out of archived log before the point, which was in one case seven minutes later. [That has since been reproduced](bugs/primary-lost-in-a-switch-leaves-a-gap.md). The other failures had not been traced.
 
 Reading found more than the faults did, with no fault at all: [a feed missed batched updates](bugs/feed-misses-batched-updates.md), a carried feed lost generated columns, and a `REFRESH` across stores used its caller's `search_path`. Those are fixed.

@@ -29,6 +29,23 @@ On two cores, beside one client's cross-store commits, twelve points held commit
 | `always`, and every node pushes | Three times the traffic, and three writers of one file. |
 | `always`, and a standby's command only waits until the repository has the file | Chosen. After a promotion the same command pushes. The supervisor asks the repository, at most once a second, so a busy store does not ask once for each 4 MB segment. |
 
+## Proof
+
+A point was first confirmed once the newest archived segment was at or after it. But pgBackRest's `info` takes that from the last name in the last folder, whatever lies before it and whichever database wrote it.
+Now a point needs a backup with the store's system identifier, its timeline's history, and one version of each segment from that backup on. Its own segment must have the checksum of the store's.
+`list` and `restore` ask the same again, since each stanza expires by itself. They bisect, so they read few of the points.
+
+| To fill a gap | Verdict |
+| --- | --- |
+| A standby pushes what it has | Two would write one temporary file, and with a cipher their bytes differ. |
+| A primary skips whatever name the repository has | A store whose disks went back in time would splice two logs. |
+| Always a new backup | Hours without a point for a large store, after an ordinary failover. It is the last resort, after 10 s. |
+| **The primary fetches it from any node** | Chosen. It looks at each new term and once a minute, which also finds what `archive-push-queue-max` has dropped. |
+
+Partial segments are no longer pushed: no restore reads them, and a second version of one would stop the archiver. No backup is resumed, since it may have been another node's.
+
+Left: a paused primary that wakes in mid-push could spoil its successor's encrypted copy of that segment, which only `verify` would see. A restore has no checkpointer, so it needs room for all the log that it replays. Neither was tried.
+
 ## Where points are kept
 
 They were files put with `repo-put`, which 2.60 no longer has. `annotate` would rewrite `backup.info` from a mover's machine while a node's backup does, and their locks are local.

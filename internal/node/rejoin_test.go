@@ -223,6 +223,12 @@ func TestSettingsCannotWeakenDurability(t *testing.T) {
 	}
 }
 
+func TestALogThatWouldGoNowhereIsRefused(t *testing.T) {
+	t.Parallel()
+	g := newGroup(t, 3, map[string]string{"log_destination": "syslog"})
+	require.ErrorContains(t, node.Run(t.Context(), g.cluster, "n0", node.Options{}), "reaches syslog")
+}
+
 func TestLocaleAndEncoding(t *testing.T) {
 	t.Parallel()
 	g := newGroup(t, 1, nil)

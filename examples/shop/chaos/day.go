@@ -15,6 +15,7 @@ import (
 
 	"cleave/examples/shop/history"
 	"cleave/examples/shop/judge"
+	"cleave/examples/shop/rig"
 	"cleave/examples/shop/schema"
 	"cleave/internal/base/config"
 	"cleave/internal/base/sleep"
@@ -24,7 +25,8 @@ const (
 	betweenRotations = 2 * time.Minute
 	betweenPoints    = 15 * time.Second
 	flipPatience     = 3 * time.Second // a round that has waited so long for a flip strikes without one
-	storeJoinsAt     = 8               // a round
+	longestCut       = 2 * time.Second
+	storeJoinsAt     = 8 // a round
 	archiveName      = "live"
 	repository       = "[global]\nrepo1-path=%s/files\nlock-path=%[1]s/locks\nspool-path=%[1]s/spool\nlog-level-file=off\nrepo1-bundle=y\nrepo1-retention-full=2\ncompress-type=lz4\n"
 )
@@ -40,7 +42,8 @@ type day struct {
 }
 
 type restorePoint struct {
-	Name       string `json:"name"`
+	Name       string    `json:"name"`
+	Time       time.Time `json:"time"`
 	start, end history.Time
 }
 
@@ -130,18 +133,44 @@ func (d *day) run(ctx context.Context) {
 	chores.Wait()
 }
 
-// restore replaces the cluster with what it was at a point late in the run, and judges that.
-func (d *day) restore(ctx context.Context, record *history.Record, verdict *judge.Verdict) error {
+// restoreAll judges each point that a command has confirmed, and each other that the archive lists.
+func (d *day) restoreAll(ctx context.Context, record *history.Record, verdict *judge.Verdict) error {
 	if len(d.restores) == 0 {
 		return errors.New("no restore point was taken: give more --rounds")
 	}
-	point := d.restores[len(d.restores)*3/4]
+	var listed []restorePoint
+	out, err := d.rig.Cleave(ctx, "restore-point", "list", "--json")
+	if err == nil {
+		err = json.Unmarshal([]byte(out), &listed)
+	}
+	for _, point := range listed {
+		if !slices.ContainsFunc(d.restores, func(p restorePoint) bool { return p.Name == point.Name }) {
+			point.start, point.end = history.Time(point.Time.UnixNano()), history.Time(point.Time.Add(longestCut).UnixNano())
+			d.restores = append(d.restores, point)
+		}
+	}
+	for i, point := range d.restores {
+		d.file.Archive.Name = fmt.Sprint("restored-", i)
+		if failed := d.restore(ctx, point, record, verdict); failed != nil {
+			err = errors.Join(err, fmt.Errorf("restore to %s: %w", point.Name, failed))
+		}
+	}
+	return err
+}
+
+// restore replaces the cluster with what it was at a point, and judges that.
+func (d *day) restore(ctx context.Context, point restorePoint, record *history.Record, verdict *judge.Verdict) error {
+	ctx, cancel := context.WithTimeout(ctx, 2*rig.CommandTime)
+	defer cancel()
 	d.say("restoring to %s", point.Name)
 	err := d.rig.Down()
 	for _, name := range slices.Concat(d.rig.Names(config.RoleNode), d.rig.Names(config.RoleControl)) {
 		err = errors.Join(err, d.disks.wipe(name))
 	}
-	d.file.Archive.Name = "restored"
+	earlier, _ := filepath.Glob(filepath.Join(filepath.Dir(d.file.Archive.PGBackRest), "files", "*", "restored-*"))
+	for _, stanza := range earlier {
+		err = errors.Join(err, os.RemoveAll(stanza))
+	}
 	if err := errors.Join(err, d.writeFile()); err != nil {
 		return err
 	}

@@ -32,8 +32,8 @@ type Report struct {
 }
 
 // judge checks the record, and that the faults left nothing behind.
-func (h *harness) judge(ctx context.Context, record *history.Record) (*Report, error) {
-	ctx, cancel := context.WithTimeout(ctx, 2*rig.CommandTime)
+func (h *harness) judge(lasting context.Context, record *history.Record) (*Report, error) {
+	ctx, cancel := context.WithTimeout(lasting, 2*rig.CommandTime)
 	defer cancel()
 	leftovers := errors.Join(h.mover.diverged, h.mover.unexcused(record), h.awaitSettled(ctx), h.verifyCopies(ctx))
 	if h.Day {
@@ -47,7 +47,7 @@ func (h *harness) judge(ctx context.Context, record *history.Record) (*Report, e
 	report := &Report{Seed: h.Seed, MidFlip: h.midFlip, Commands: h.mover.commands, Doubt: h.longestDoubt, Summary: history.Summarize(0, record), Verdict: verdict}
 	report.addStalls(record)
 	if h.Day {
-		report.Steps, leftovers = h.day.steps, errors.Join(leftovers, h.day.restore(ctx, record, verdict))
+		report.Steps, leftovers = h.day.steps, errors.Join(leftovers, h.day.restoreAll(lasting, record, verdict))
 	}
 	return report, errors.Join(leftovers, verdict.Err())
 }

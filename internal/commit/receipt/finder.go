@@ -112,8 +112,8 @@ func (r *reading) extend(ctx context.Context, to wal.LSN) error {
 	if to <= r.to {
 		return nil
 	}
-	log := &remoteLog{ctx: ctx, db: r.primary.Pool}
-	history, err := log.history()
+	log := wal.NewRemote(ctx, r.primary.Pool)
+	history, err := log.History()
 	if err == nil {
 		err = wal.Messages(log, history, r.to, to, prefix, size, func(content []byte) {
 			r.ids[binary.BigEndian.Uint64(content)] = binary.BigEndian.Uint64(content[8:])

@@ -2,12 +2,14 @@ package postgres
 
 import (
 	"context"
+	"encoding/binary"
 	"errors"
 	"fmt"
 	"net"
 	"os"
 	"path/filepath"
 	"strconv"
+	"strings"
 
 	"cleave/internal/base/config"
 	"cleave/internal/node/wal"
@@ -15,8 +17,12 @@ import (
 	"cleave/internal/store"
 )
 
-// archivedNote is a file in a node's directory that names the last segment known to be in the archive.
-const archivedNote = "archived"
+// Files in a node's directory.
+const (
+	archivedNote = "archived"      // the name up to which a standby need not keep its log
+	scriptFile   = "pgbackrest.sh" // a backup wants to see that word in archive_command
+	stanzaNote   = "stanza"        // what follows the store's name in that of its stanza, if anything
+)
 
 // Archiver returns the options with which pgBackRest works on a node of this machine.
 func Archiver(c *config.Cluster, sc config.Store, n config.Node) pgbackrest.Options {
@@ -25,7 +31,8 @@ func Archiver(c *config.Cluster, sc config.Store, n config.Node) pgbackrest.Opti
 		dir = resolved
 	}
 	host, port, _ := net.SplitHostPort(config.Bound(n.Postgres))
-	o := pgbackrest.New(c.Archive.PGBackRest).With("stanza", c.Archive.StanzaOf(sc)).
+	ending, _ := os.ReadFile(filepath.Join(dir, stanzaNote))
+	o := pgbackrest.New(c.Archive.PGBackRest).With("stanza", c.Archive.StanzaOf(sc)+string(ending)).
 		With("pg1-path", filepath.Join(dir, "data")).With("pg1-port", port).With("pg1-user", config.SystemUser).
 		With("lock-path", filepath.Join(dir, "pgbackrest")).With("spool-path", filepath.Join(dir, "pgbackrest")).
 		With("archive-mode-check", "n") // it distrusts "always", since standbys would push too
@@ -35,28 +42,46 @@ func Archiver(c *config.Cluster, sc config.Store, n config.Node) pgbackrest.Opti
 	return append(o, "PGHOST="+host, "HOME="+dir)
 }
 
-// archiveSettings have the primary push its log. A standby only waits until a file has arrived, so it keeps what a primary
+// archiveScript has the primary push its log. A standby only waits until a file has arrived, so it keeps what a primary
 // that is lost had yet to push, and pushes that if it is promoted. An empty file stands for a term that had no primary.
+// No restore reads a partial segment, and two promotions from one timeline can leave different ones under one name.
+const archiveScript = `test -s "$1" || exit 0
+case $2 in *.partial) exit 0; esac
+for try in 1 2 3; do
+	test -e standby.signal || exec %s archive-push "$1"
+	expr "x$2" '<=' "x$(cat ../` + archivedNote + ` 2>/dev/null)" >/dev/null && exit 0
+	sleep 1
+done
+exit 1
+`
+
+// archiveSettings name a file, because PostgreSQL 15 cuts the command off after 1,023 bytes.
 func (s *Server) archiveSettings() map[string]string {
 	if s.cluster.Archive.Name == "" {
 		return nil
 	}
-	return map[string]string{
-		"archive_mode": "always",
-		"archive_command": `test -s %p || exit 0; for try in 1 2 3; do test -e standby.signal || exec ` + Archiver(s.cluster, s.store, s.node).Setting() +
-			` archive-push %p; expr x%f '<=' "x$(cat ../` + archivedNote + ` 2>/dev/null)" >/dev/null && exit 0; sleep 1; done; exit 1`,
-	}
+	return map[string]string{"archive_mode": "always", "archive_command": "exec sh ../" + scriptFile + " %p %f"}
 }
 
-// AwaitsArchive says whether a node keeps any log that it does not know to be archived.
-func AwaitsArchive(n config.Node) bool {
-	files, _ := os.ReadDir(filepath.Join(n.Dir, "data", "pg_wal", "archive_status"))
-	for _, f := range files {
-		if filepath.Ext(f.Name()) == ".ready" {
-			return true
-		}
+func writeArchiveScript(c *config.Cluster, sc config.Store, n config.Node) error {
+	if c.Archive.Name == "" {
+		return nil
 	}
-	return false
+	return writeFile(filepath.Join(n.Dir, scriptFile), fmt.Sprintf(archiveScript, Archiver(c, sc, n).Shell()))
+}
+
+// System returns the identifier of the database on a node of this machine.
+func System(n config.Node) (system uint64, _ error) {
+	control, err := os.ReadFile(filepath.Join(n.Dir, "data", "global", "pg_control"))
+	if err == nil {
+		_, err = binary.Decode(control, binary.NativeEndian, &system)
+	}
+	return system, err
+}
+
+// NoteStanza has a node archive to a stanza whose name begins with the usual one.
+func NoteStanza(c *config.Cluster, sc config.Store, n config.Node, stanza string) error {
+	return errors.Join(writeFile(filepath.Join(n.Dir, stanzaNote), strings.TrimPrefix(stanza, c.Archive.StanzaOf(sc))), writeArchiveScript(c, sc, n))
 }
 
 // NoteArchived lets a standby drop its log up to a segment.
@@ -93,7 +118,7 @@ func (s *Server) Restore(ctx context.Context, r Recovery) error {
 		if err := errors.Join(restored.undoAlterSystem(), restored.dropPreparedInBackup(ctx, from)); err != nil {
 			return err
 		}
-		err := s.singleIn(ctx, dir, s.cluster.Database, r.Then+"\n", "restore_command="+from.Setting()+" archive-get %f %p",
+		err := s.singleIn(ctx, dir, s.cluster.Database, r.Then+"\n", "restore_command="+strings.ReplaceAll(from.Shell(), "%", "%%")+" archive-get %f %p",
 			"recovery_target_name="+r.Point, fmt.Sprint("recovery_target_timeline=", r.Timeline), "recovery_target_action=promote",
 			"hot_standby=off", "default_transaction_read_only=off", "search_path=pg_catalog", "log_min_error_statement=panic", "log_statement=none")
 		if err != nil {

@@ -113,6 +113,8 @@ func (s *Server) checkSettings(ctx context.Context) error {
 		switch {
 		case !settingName.MatchString(name):
 			return fmt.Errorf("store %s: %q is not a setting's name; write it in lower case", s.store.Name, name)
+		case name == "log_destination" && s.replicated() && strings.Contains(strings.ToLower(value), "syslog"):
+			return fmt.Errorf("store %s: nothing of a store with several nodes reaches syslog; take it out of log_destination, and collect the node's output", s.store.Name)
 		case isFixed && fixed[name] == value:
 		case isFixed, hindersRecovery(name, value):
 			return fmt.Errorf("store %s: cleave manages %s, because durability or failover rests on it; remove it from the store's settings", s.store.Name, name)
@@ -141,7 +143,7 @@ func (s *Server) writeSettings(upstream *Upstream) error {
 	for _, name := range slices.Sorted(maps.Keys(settings)) {
 		fmt.Fprintf(&text, "%s = %s\n", name, quote(settings[name]))
 	}
-	return errors.Join(writeFile(s.path("postgresql.conf"), text.String()), s.undoAlterSystem())
+	return errors.Join(writeFile(s.path("postgresql.conf"), text.String()), s.undoAlterSystem(), writeArchiveScript(s.cluster, s.store, s.node))
 }
 
 // undoAlterSystem takes the settings that hinder recovery out of the file that ALTER SYSTEM writes, and that clones copy.

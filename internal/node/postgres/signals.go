@@ -27,7 +27,7 @@ func loudEnough(own map[string]string) map[string]string {
 		return otherwise
 	}
 	return map[string]string{
-		"log_destination":       unless("log_destination", "stderr", "syslog") + ",syslog",
+		"log_destination":       unless("log_destination", "stderr") + ",syslog",
 		"log_min_messages":      unless("log_min_messages", "warning", "error", "log", "fatal", "panic"),
 		"log_error_verbosity":   unless("log_error_verbosity", "default", "terse"),
 		"syslog_split_messages": "on",

@@ -2,6 +2,7 @@ package wal
 
 import (
 	"fmt"
+	"iter"
 	"slices"
 	"strings"
 )
@@ -58,14 +59,30 @@ func (h History) index(timeline uint32) int {
 
 // SegmentFile names the file that holds a byte of the log. A timeline's first segment starts with a copy of its
 // parent's last.
-func (h History) SegmentFile(at LSN) string {
+func (h History) SegmentFile(at LSN) string { return h.segmentFile(at, SegmentSize) }
+
+func (h History) segmentFile(at, size LSN) string {
 	timeline := h[0].Timeline
 	for _, start := range h {
-		if start.LSN/SegmentSize <= at/SegmentSize {
+		if start.LSN/size <= at/size {
 			timeline = start.Timeline
 		}
 	}
-	return fmt.Sprintf("%08X%08X%08X", timeline, uint64(at)>>32, uint32(at)/SegmentSize)
+	return SegmentName(timeline, at, size)
+}
+
+// SegmentName names the file for a byte of one timeline, in a log with segments of any size.
+func SegmentName(timeline uint32, at, size LSN) string {
+	return fmt.Sprintf("%08X%08X%08X", timeline, uint64(at)>>32, uint32(at)/uint32(size))
+}
+
+// Segments gives the start and the name of each file that recovery reads between two positions.
+func (h History) Segments(from, to, size LSN) iter.Seq2[LSN, string] {
+	return func(yield func(LSN, string) bool) {
+		for at := from - from%size; at < to && yield(at, h.segmentFile(at, size)); {
+			at += size
+		}
+	}
 }
 
 // SegmentStart returns the first byte of the segment file with the given name.

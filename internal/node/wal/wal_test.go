@@ -1,6 +1,7 @@
 package wal
 
 import (
+	"bytes"
 	"fmt"
 	"math/rand/v2"
 	"os"
@@ -192,4 +193,25 @@ func TestMessagesAreFoundAcrossPagesAndSegments(t *testing.T) {
 	require.NoError(t, Messages(dir, h, from, to, "wanted", 4, collect))
 	require.Equal(t, want, got)
 	require.Error(t, Messages(dir, h, from, to+pageSize, "wanted", 4, collect), "a log that stops short proves nothing")
+}
+
+func TestASegmentWithoutItsPaddingIsMadeWhole(t *testing.T) {
+	t.Parallel()
+	dir, conn := quietServer(t)
+	h, at := History{{1, 0}}, write(t, conn, 2*SegmentSize)
+	start := at - at%SegmentSize
+	_, err := Segment(dir, h, start)
+	require.Error(t, err, "it is still being written")
+
+	switched := ask(t, conn, `pg_switch_wal()`)
+	for _, start := range []LSN{start - SegmentSize, start} {
+		path := filepath.Join(string(dir), h.SegmentFile(start))
+		original, err := os.ReadFile(path)
+		require.NoError(t, err)
+		received := min(SegmentSize, (switched-start)/pageSize*pageSize+pageSize)
+		require.NoError(t, os.WriteFile(path, append(original[:received:received], bytes.Repeat([]byte("x"), int(SegmentSize-received))...), 0o600))
+		got, err := Segment(dir, h, start)
+		require.NoError(t, err)
+		assert.True(t, bytes.Equal(original, got))
+	}
 }

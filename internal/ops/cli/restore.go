@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"slices"
 	"strings"
 	"time"
 
@@ -69,6 +70,8 @@ func listPointsCommand(a *app) *cobra.Command {
 			if err != nil {
 				return err
 			}
+			reportSpoiled(cmd.ErrOrStderr(), points)
+			points = slices.DeleteFunc(points, func(p recovery.Point) bool { return p.Spoiled != "" })
 			return a.print(cmd, points, func(w io.Writer) {
 				for _, p := range points {
 					fmt.Fprintf(w, "%s  %s\n", p.Name, p.Time.Local().Format(time.RFC3339))
@@ -78,6 +81,20 @@ func listPointsCommand(a *app) *cobra.Command {
 	}
 	cmd.Flags().StringVar(&from, "from", "", "the archive's name (default: the cluster file's)")
 	return cmd
+}
+
+// reportSpoiled gives a line to each run of points that lack the same thing.
+func reportSpoiled(w io.Writer, points []recovery.Point) {
+	first := 0
+	for i, p := range points {
+		if i+1 < len(points) && points[i+1].Spoiled == p.Spoiled {
+			continue
+		}
+		if p.Spoiled != "" {
+			fmt.Fprintf(w, "The points from %s to %s cannot be restored: %s.\n", points[first].Name, p.Name, p.Spoiled)
+		}
+		first = i + 1
+	}
 }
 
 func restoreCommand(a *app) *cobra.Command {

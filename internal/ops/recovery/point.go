@@ -2,6 +2,7 @@ package recovery
 
 import (
 	"context"
+	"crypto/sha1"
 	"errors"
 	"fmt"
 	"slices"
@@ -17,6 +18,7 @@ import (
 	"cleave/internal/commit/barrier"
 	"cleave/internal/commit/cut"
 	"cleave/internal/commit/xact"
+	"cleave/internal/pg/pgbackrest"
 	"cleave/internal/store"
 )
 
@@ -46,19 +48,33 @@ func NewTaker(c *config.Cluster, stores *store.Set) (*Taker, error) {
 	return &Taker{c, stores, cut.New(stores, barrier.New(stores)), repo}, err
 }
 
-// Take returns a new point once it can be restored. The first store keeps the outcome for `cleave status`.
+// errOvertaken says that a point lies behind a gap in a store's log, which a later backup has since made good.
+var errOvertaken = errors.New("a later backup has overtaken the point")
+
+// Take returns a new point once it can be restored. The first store keeps the outcome for `cleave status`, and until then what it waits for.
 func (t *Taker) Take(ctx context.Context) (Point, error) {
 	p, err := t.take(ctx)
-	note, value := `UPDATE cleave.restore_points SET made = greatest(made, $1), failure = ''`, any(p.Time)
-	if err != nil {
-		note, value = `UPDATE cleave.restore_points SET failure = $1`, err.Error()
+	if errors.Is(err, errOvertaken) {
+		p, err = t.take(ctx)
 	}
+	if err != nil {
+		t.noteFailure(ctx, err)
+	} else {
+		t.note(ctx, `UPDATE cleave.restore_points SET made = greatest(made, $1), failure = ''`, p.Time)
+	}
+	return p, err
+}
+
+func (t *Taker) noteFailure(ctx context.Context, err error) {
+	t.note(ctx, `UPDATE cleave.restore_points SET failure = $1 WHERE failure <> $1`, err.Error())
+}
+
+func (t *Taker) note(ctx context.Context, sql string, value any) {
 	ctx, cancel := context.WithTimeout(ctx, store.HoldLimit)
 	defer cancel()
 	if db, down := t.stores.First().Pool(ctx); down == nil {
-		_, _ = db.Exec(ctx, note, value) // the next try notes its own
+		_, _ = db.Exec(ctx, sql, value) // the next try notes its own
 	}
-	return p, err
 }
 
 func (t *Taker) take(ctx context.Context) (Point, error) {
@@ -68,19 +84,16 @@ func (t *Taker) take(ctx context.Context) (Point, error) {
 	if err != nil {
 		return Point{}, err
 	}
-	for _, s := range used {
-		if info, err := t.repo.stanza(t.stanzaOf(s)).Info(ctx); err != nil {
-			return Point{}, err
-		} else if len(info.Backups) == 0 {
-			return Point{}, fmt.Errorf("store %s has no backup in stanza %s yet; an external store's is yours to take, and a managed primary's log says if one has failed", s.Name, t.stanzaOf(s))
-		}
-	}
-	p, err := t.mark(marking, used)
-	for err != nil {
-		if !sleep.For(marking, pollEvery) {
+	p := Point{Stores: make([]Place, len(used))}
+	for i, s := range used {
+		if p.Stores[i], err = t.placeOf(marking, s); err != nil {
 			return p, err
 		}
-		p, err = t.mark(marking, used)
+	}
+	for err := t.mark(marking, used, &p); err != nil; err = t.mark(marking, used, &p) {
+		if t.noteFailure(marking, err); !sleep.For(marking, pollEvery) {
+			return p, err
+		}
 	}
 	crashpoint.Hit("point/marked")
 	if err := t.awaitArchive(ctx, p); err != nil {
@@ -89,8 +102,25 @@ func (t *Taker) take(ctx context.Context) (Point, error) {
 	return p, t.repo.put(ctx, p)
 }
 
-func (t *Taker) stanzaOf(s *store.Store) string {
-	return t.cluster.Archive.StanzaOf(s.Config)
+// placeOf says where a store is archived, if it has been backed up.
+func (t *Taker) placeOf(ctx context.Context, s *store.Store) (Place, error) {
+	at := Place{Store: s.Name, External: s.External}
+	var system int64
+	slow := time.AfterFunc(time.Second, func() { t.noteFailure(ctx, fmt.Errorf("store %s does not answer", s.Name)) })
+	g, err := s.Await(ctx)
+	if err == nil {
+		err = g.Pool.QueryRow(ctx, `SELECT system_identifier, pg_size_bytes(current_setting('wal_segment_size')) FROM pg_control_system()`).
+			Scan(&system, &at.SegmentSize)
+	}
+	if slow.Stop(); err != nil {
+		return at, err
+	}
+	at.System = uint64(system)
+	stanza, info, err := t.repo.stanzaOf(ctx, t.cluster, s.Config, at.System)
+	if at.Stanza = stanza; err == nil && len(info.BackupsOf(at.System)) == 0 {
+		err = fmt.Errorf("store %s has no backup in stanza %s yet; an external store's is yours to take, and a managed primary's log says if one has failed", s.Name, stanza)
+	}
+	return at, err
 }
 
 // A writer puts a point into one store's log.
@@ -120,38 +150,43 @@ func (ws writers) exec(ctx context.Context, sql string) error {
 }
 
 // mark writes a point into the logs, and returns once no failover can take it out.
-func (t *Taker) mark(ctx context.Context, used []*store.Store) (Point, error) {
-	p := Point{Stores: make([]Place, len(used))}
+func (t *Taker) mark(ctx context.Context, used []*store.Store, p *Point) error {
 	var ws writers
 	var everything []xact.Table
 	for i, s := range used {
 		g, err := s.Await(ctx)
 		if err != nil {
-			return p, err
+			return err
 		}
 		conn, err := g.Pool.Acquire(ctx)
 		if err != nil {
-			return p, err
+			return err
 		}
 		defer conn.Release()
-		p.Stores[i] = Place{Store: s.Name, Stanza: t.stanzaOf(s), External: s.External}
 		ws, everything = append(ws, writer{&p.Stores[i], g, conn}), append(everything, xact.Table{Store: s, Name: store.AllTables})
 	}
-	if err := t.cutter.Do(ctx, everything, func(ctx context.Context) error { return ws.write(ctx, &p) }); err != nil {
-		return p, err
+	if err := t.cutter.Do(ctx, everything, func(ctx context.Context) error { return ws.write(ctx, p) }); err != nil {
+		return err
 	}
 	first, err := t.stores.First().Refresh(ctx)
 	if err != nil {
-		return p, err
+		return err
 	}
 	for name := range first.State.Roll {
 		if !slices.ContainsFunc(used, func(s *store.Store) bool { return s.Name == name }) {
-			return p, fmt.Errorf("store %s has come into use meanwhile, or is not in this process's cluster file", name)
+			return fmt.Errorf("store %s has come into use meanwhile, or is not in this process's cluster file", name)
 		}
 	}
-	return p, ws.each(func(w writer) error {
+	return ws.each(func(w writer) error {
 		return w.grant.Durably(ctx, func(conn *pgx.Conn) error {
-			return conn.PgConn().Exec(ctx, `SELECT pg_switch_wal(); `+store.SyncSQL).Close()
+			err := conn.PgConn().Exec(ctx, `SELECT pg_switch_wal(); `+store.SyncSQL).Close()
+			if err != nil || w.External {
+				return err
+			}
+			var segment []byte // a store whose disks have gone back in time uses its names again
+			err = conn.QueryRow(ctx, `SELECT pg_read_binary_file('pg_wal/' || $1)`, w.Segment).Scan(&segment)
+			w.Checksum = fmt.Sprintf("%x", sha1.Sum(segment))
+			return err
 		})
 	})
 }
@@ -175,21 +210,34 @@ func (ws writers) write(ctx context.Context, p *Point) error {
 func (t *Taker) awaitArchive(ctx context.Context, p Point) error {
 	deadline := time.Now().Add(archivePatience)
 	for _, at := range p.Stores {
-		for {
-			info, err := t.repo.stanza(at.Stanza).Info(ctx)
-			if err != nil {
+		for pause, err := pollEvery, t.archived(ctx, at); err != nil; pause, err = min(pause+pollEvery/2, retryAfter), t.archived(ctx, at) {
+			if !errors.Is(err, errLacks) {
 				return err
 			}
-			if info.Archived() >= at.Segment {
-				break
+			err = fmt.Errorf("store %s has yet to archive its log, and its primary's output says why: %w", at.Store, err)
+			if pause > pollEvery {
+				t.noteFailure(ctx, err)
 			}
-			if time.Now().After(deadline) || !sleep.For(ctx, pollEvery) {
-				return fmt.Errorf("store %s has archived its log only up to %s, and not %s; see its primary's log", at.Store, info.Archived(), at.Segment)
+			if time.Now().After(deadline) || !sleep.For(ctx, pause) {
+				return err
 			}
-		}
-		if _, err := t.repo.backupFor(ctx, at); err != nil {
-			return err
 		}
 	}
 	return nil
+}
+
+// archived says why a place cannot be restored.
+func (t *Taker) archived(ctx context.Context, at Place) error {
+	info, err := t.repo.stanza(at.Stanza).Info(ctx)
+	if err != nil {
+		return err
+	}
+	held := t.repo.holding(at.Stanza, info, at.System)
+	if _, err = held.checksum(ctx, at.Segment); err == nil { // which comes last, and is quickly seen
+		_, err = held.backupFor(ctx, at)
+	}
+	if errors.Is(err, errLacks) && slices.ContainsFunc(held.backups, func(b pgbackrest.Backup) bool { return b.Archive.Start > at.Segment }) {
+		return errOvertaken
+	}
+	return err
 }

@@ -31,16 +31,22 @@ type Point struct {
 	Time   time.Time `json:"time"`
 	Stores []Place   `json:"stores"` // the first store first
 
-	file []string // what repo-get takes for it
+	Spoiled string `json:"-"` // why it can no longer be restored
+
+	file    []string // what repo-get takes for it
+	backups []string // for each store
 }
 
 // Place is where a point is in one store's log.
 type Place struct {
-	Store    string       `json:"store"`
-	Stanza   string       `json:"stanza"`
-	External bool         `json:"external"`
-	Position wal.Position `json:"position"`
-	Segment  string       `json:"segment"`
+	Store       string       `json:"store"`
+	Stanza      string       `json:"stanza"`
+	External    bool         `json:"external"`
+	Position    wal.Position `json:"position"`
+	Segment     string       `json:"segment"`
+	SegmentSize wal.LSN      `json:"segment_size"`
+	Checksum    string       `json:"checksum,omitempty"` // of a managed store's segment, as pgBackRest names it
+	System      uint64       `json:"system,string"`      // PostgreSQL's identifier
 }
 
 // label is the point's name in PostgreSQL.
@@ -66,8 +72,26 @@ func (r Repository) ending() string { return "." + r.name + ".cleave" }
 
 func (r Repository) stanza(name string) pgbackrest.Options { return r.options.With("stanza", name) }
 
-// List returns the points' names and times, oldest first.
+// List returns the points' names and times, oldest first, and which are spoiled.
 func (r Repository) List(ctx context.Context) ([]Point, error) {
+	points, err := r.files(ctx)
+	if err != nil || len(points) == 0 {
+		return points, err
+	}
+	s := r.survey()
+	for _, i := range slices.Compact([]int{0, len(points) - 1}) {
+		if err := s.read(ctx, &points[i]); err != nil {
+			return nil, err
+		}
+	}
+	err = s.judge(ctx, points)
+	for i := range points {
+		points[i].Stores, points[i].backups = nil, nil
+	}
+	return points, err
+}
+
+func (r Repository) files(ctx context.Context) ([]Point, error) {
 	out, err := r.options.Run(ctx, "repo-ls", "--recurse", "--filter="+regexp.QuoteMeta(r.ending())+"$", "archive")
 	points := []Point{}
 	for file := range strings.FieldsSeq(string(out)) {
@@ -89,7 +113,7 @@ func (r Repository) List(ctx context.Context) ([]Point, error) {
 	return points, err
 }
 
-// Find takes a point's name, "latest", or a time, for which it gives the last point that is not later.
+// Find takes a point's name, "latest", or a time, for which it gives the last point that is neither later nor spoiled.
 func (r Repository) Find(ctx context.Context, wanted string) (Point, error) {
 	points, err := r.List(ctx)
 	if err != nil {
@@ -100,58 +124,37 @@ func (r Repository) Find(ctx context.Context, wanted string) (Point, error) {
 	}
 	until, err := time.Parse(time.RFC3339, wanted)
 	for _, p := range slices.Backward(points) {
-		if wanted == "latest" || wanted == p.Name || err == nil && !p.Time.After(until) {
-			text, err := r.options.Run(ctx, append([]string{"repo-get"}, p.file...)...)
-			if err == nil {
-				err = json.Unmarshal(text, &p)
+		if wanted == p.Name || p.Spoiled == "" && (wanted == "latest" || err == nil && !p.Time.After(until)) {
+			p.Spoiled = ""
+			err := r.survey().read(ctx, &p)
+			if p.Spoiled != "" {
+				err = fmt.Errorf("point %s cannot be restored: %s", p.Name, p.Spoiled)
 			}
 			return p, err
 		}
 	}
-	return Point{}, fmt.Errorf("no restore point matches %q; give a name, latest, or a time such as %s, which is the earliest",
-		wanted, points[0].Time.Format(time.RFC3339Nano))
+	return Point{}, fmt.Errorf("no restore point matches %q; give latest, or a name or a time that `cleave restore-point list --from %s` shows", wanted, r.name)
 }
 
 func (r Repository) put(ctx context.Context, p Point) error {
-	dir, err := os.MkdirTemp("", "cleave-point-")
+	text, err := json.Marshal(p)
+	if err != nil {
+		return err
+	}
+	return r.push(ctx, p.Stores[0].Stanza, p.Stores[0].Segment+"."+p.Name+r.ending(), text)
+}
+
+func (r Repository) push(ctx context.Context, stanza, name string, content []byte) error {
+	dir, err := os.MkdirTemp("", "cleave-archive-")
 	if err != nil {
 		return err
 	}
 	defer os.RemoveAll(dir)
-	first := p.Stores[0]
-	file := filepath.Join(dir, first.Segment+"."+p.Name+r.ending())
-	text, err := json.Marshal(p)
-	if err = errors.Join(err, os.WriteFile(file, text, 0o600), pgbin.Own(dir), pgbin.Own(file)); err == nil {
-		_, err = r.stanza(first.Stanza).Run(ctx, "archive-push", "--no-archive-async", "--reset-archive-push-queue-max", "--reset-pg1-host", file)
+	file := filepath.Join(dir, name)
+	if err = errors.Join(os.WriteFile(file, content, 0o600), pgbin.Own(dir), pgbin.Own(file)); err == nil {
+		_, err = r.stanza(stanza).Run(ctx, "archive-push", "--no-archive-async", "--reset-archive-push-queue-max", "--reset-pg1-host", file)
 	}
 	return err
-}
-
-// backupFor returns the last backup that the log up to a place continues. A deposed primary can finish one that it does not.
-func (r Repository) backupFor(ctx context.Context, at Place) (string, error) {
-	from := r.stanza(at.Stanza)
-	info, err := from.Info(ctx)
-	if err != nil {
-		return "", err
-	}
-	var text []byte
-	if n := len(info.Archives); n > 0 && at.Position.Timeline > 1 {
-		file := path.Join("archive", at.Stanza, info.Archives[n-1].ID, wal.HistoryFile(at.Position.Timeline))
-		if text, err = from.Run(ctx, "repo-get", file); err != nil {
-			return "", err
-		}
-	}
-	history, err := wal.ParseHistory(at.Position.Timeline, string(text))
-	if err != nil {
-		return "", err
-	}
-	for _, b := range slices.Backward(info.Backups) {
-		stop, err := wal.ParseLSN(b.LSN.Stop)
-		if end := (wal.Position{Timeline: timelineOf(b.Archive.Stop), LSN: stop}); err == nil && history.Contains(end) && stop < at.Position.LSN {
-			return b.Label, nil
-		}
-	}
-	return "", fmt.Errorf("stanza %s has no backup from before the restore point", at.Stanza)
 }
 
 func timelineOf(segment string) uint32 {

@@ -66,14 +66,10 @@ func (r *Restorer) Restore(ctx context.Context, name string) error {
 		return fmt.Errorf("no store %q was in use at that point; such a store starts empty", name)
 	}
 	at, sc := r.Stores[i], r.cluster.Stores[slices.IndexFunc(r.cluster.Stores, func(s config.Store) bool { return s.Name == name })]
-	backup, err := r.repo.backupFor(ctx, at)
-	if err != nil {
-		return err
-	}
 	if at.External {
-		return r.takeIn(ctx, sc, at, backup)
+		return r.takeIn(ctx, sc, at, r.backups[i])
 	}
-	return r.fill(ctx, sc, at, backup)
+	return r.fill(ctx, sc, at, r.backups[i])
 }
 
 // incarnation tells this restore from every other.
@@ -103,7 +99,7 @@ func (r *Restorer) fill(ctx context.Context, sc config.Store, at Place, backup s
 	stanza := r.cluster.Archive.StanzaOf(sc)
 	if info, err := r.repo.stanza(stanza).Info(ctx); err != nil {
 		return err
-	} else if info.Archived() != "" {
+	} else if info.ArchiveOf(info.System()).Max != "" {
 		return fmt.Errorf("another cluster has archived to stanza %s; give archive.name a new value", stanza)
 	}
 	server, err := postgres.Open(ctx, r.cluster, sc, sc.Nodes[0])

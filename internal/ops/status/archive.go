@@ -20,8 +20,9 @@ func (src Source) archiveWarnings(ctx context.Context) []string {
 	}
 	var made *time.Time
 	var failure string
-	err = db.QueryRow(ctx, `SELECT made, failure FROM cleave.restore_points WHERE coalesce(made < now() - $1::interval, true)`,
-		max(lateAfter*src.Cluster.Archive.PointInterval(), time.Minute)).Scan(&made, &failure)
+	err = db.QueryRow(ctx, `SELECT made, failure FROM cleave.restore_points
+		WHERE coalesce(made < now() - greatest($1::interval, CASE failure WHEN '' THEN interval '1 min' END), true)`, // one may just be slow
+		lateAfter*src.Cluster.Archive.PointInterval()).Scan(&made, &failure)
 	if failure = cmp.Or(failure, "a mover takes them, once it has been started with the archive"); err != nil {
 		return nil
 	}

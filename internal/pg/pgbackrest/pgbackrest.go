@@ -53,33 +53,50 @@ func (o Options) Run(ctx context.Context, args ...string) ([]byte, error) {
 	return out, nil
 }
 
-// Setting spells the program for PostgreSQL's archive_command and restore_command.
-func (o Options) Setting() string {
+// Shell spells the program as a shell's command.
+func (o Options) Shell() string {
 	words := []string{"env"}
 	for _, variable := range o {
-		words = append(words, "'"+strings.NewReplacer(`'`, `'\''`, "%", "%%").Replace(variable)+"'")
+		words = append(words, "'"+strings.ReplaceAll(variable, `'`, `'\''`)+"'")
 	}
 	return strings.Join(append(words, "pgbackrest"), " ")
 }
 
-// Stanza is what a repository has of one database.
+// Stanza is what the repositories have under one name.
 type Stanza struct {
-	Backups  []Backup `json:"backup"` // oldest first
-	Archives []struct {
-		ID  string `json:"id"`
-		Max string `json:"max"`
-	} `json:"archive"`
+	Databases []struct {
+		Database
+		System uint64 `json:"system-id"`
+	} `json:"db"` // the last is the one whose log it takes
+	Backups  []Backup  `json:"backup"` // oldest first
+	Archives []Archive `json:"archive"`
+}
+
+// Database is one of those that a stanza has stood for, in one repository.
+type Database struct {
+	ID   int `json:"id"`
+	Repo int `json:"repo-key"`
+}
+
+// Archive is a folder with a database's log.
+type Archive struct {
+	Database Database `json:"database"`
+	ID       string   `json:"id"`
+	Max      string   `json:"max"`
 }
 
 // Backup is a finished one.
 type Backup struct {
-	Label   string `json:"label"`
-	Type    string `json:"type"`
-	Archive struct {
-		Stop string `json:"stop"`
+	Database Database `json:"database"`
+	Label    string   `json:"label"`
+	Type     string   `json:"type"`
+	Archive  struct {
+		Start string `json:"start"`
+		Stop  string `json:"stop"`
 	} `json:"archive"`
 	LSN struct {
-		Stop string `json:"stop"`
+		Start string `json:"start"`
+		Stop  string `json:"stop"`
 	} `json:"lsn"`
 	Timestamp struct {
 		Stop int64 `json:"stop"`
@@ -106,10 +123,35 @@ func (o Options) Info(ctx context.Context) (Stanza, error) {
 	return stanzas[0].Stanza, err
 }
 
-// Archived names the last segment of the log that has arrived, if any has.
-func (s Stanza) Archived() string {
-	if len(s.Archives) == 0 {
-		return ""
+// System returns the identifier of the database whose log the stanza takes, or 0.
+func (s Stanza) System() uint64 {
+	if len(s.Databases) == 0 {
+		return 0
 	}
-	return s.Archives[len(s.Archives)-1].Max
+	return s.Databases[len(s.Databases)-1].System
+}
+
+// find prefers the first repository with a backup, as a restore does.
+func (s Stanza) find(system uint64) (found Database) {
+	for _, db := range slices.Backward(s.Databases) {
+		if db.System == system && (found == Database{} || slices.ContainsFunc(s.Backups, func(b Backup) bool { return b.Database == db.Database })) {
+			found = db.Database
+		}
+	}
+	return found
+}
+
+// BackupsOf returns a database's in one repository.
+func (s Stanza) BackupsOf(system uint64) []Backup {
+	db := s.find(system)
+	return slices.DeleteFunc(slices.Clone(s.Backups), func(b Backup) bool { return b.Database != db })
+}
+
+// ArchiveOf returns the log that goes with BackupsOf, if the stanza knows the database.
+func (s Stanza) ArchiveOf(system uint64) Archive {
+	db := s.find(system)
+	if i := slices.IndexFunc(s.Archives, func(a Archive) bool { return a.Database == db }); i >= 0 {
+		return s.Archives[i]
+	}
+	return Archive{}
 }

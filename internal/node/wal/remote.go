@@ -1,24 +1,31 @@
-package receipt
+package wal
 
 import (
 	"context"
 	"io"
 	"io/fs"
 
-	"github.com/jackc/pgx/v5/pgxpool"
-
-	"cleave/internal/node/wal"
+	"github.com/jackc/pgx/v5"
 )
 
 const chunkSize = 256 << 10
 
-// remoteLog reads a primary's pg_wal over SQL. It implements wal.Files.
-type remoteLog struct {
-	ctx context.Context
-	db  *pgxpool.Pool
+// Querier is a connection or a pool.
+type Querier interface {
+	QueryRow(ctx context.Context, sql string, args ...any) pgx.Row
 }
 
-func (l *remoteLog) history() (wal.History, error) {
+// Remote reads a server's pg_wal over SQL.
+type Remote struct {
+	ctx context.Context
+	db  Querier
+}
+
+// NewRemote returns one that works until ctx ends.
+func NewRemote(ctx context.Context, db Querier) *Remote { return &Remote{ctx, db} }
+
+// History returns a primary's.
+func (l *Remote) History() (History, error) {
 	var timeline uint32
 	var text string
 	err := l.db.QueryRow(l.ctx, `SELECT ('x' || name)::bit(32)::bigint, coalesce(pg_read_file('pg_wal/' || name || '.history', 0, 1 << 24, true), '')
@@ -26,16 +33,17 @@ func (l *remoteLog) history() (wal.History, error) {
 	if err != nil {
 		return nil, err
 	}
-	return wal.ParseHistory(timeline, text)
+	return ParseHistory(timeline, text)
 }
 
-func (l *remoteLog) Open(name string) (wal.File, error) {
-	return &remoteSegment{remoteLog: l, name: name}, nil
+// Open implements Files.
+func (l *Remote) Open(name string) (File, error) {
+	return &remoteSegment{Remote: l, name: name}, nil
 }
 
 // remoteSegment fetches a chunk at a time. No read may cross two.
 type remoteSegment struct {
-	*remoteLog
+	*Remote
 	name  string
 	start int64
 	chunk []byte

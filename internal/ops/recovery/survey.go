@@ -1,0 +1,102 @@
+package recovery
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"cleave/internal/node/wal"
+	"cleave/internal/pg/pgbackrest"
+)
+
+// A survey finds out which points can be restored. Since a point was taken, a store's backup may have expired, or a file been lost.
+type survey struct {
+	repo     Repository
+	stanzas  map[string]pgbackrest.Stanza
+	holdings map[string]*holding
+}
+
+func (r Repository) survey() *survey {
+	return &survey{r, map[string]pgbackrest.Stanza{}, map[string]*holding{}}
+}
+
+// read fills a point in, with the backups that restore it or the reason why none does.
+func (s *survey) read(ctx context.Context, p *Point) error {
+	text, err := s.repo.options.Run(ctx, append([]string{"repo-get"}, p.file...)...)
+	if err != nil {
+		return err
+	}
+	if err := json.Unmarshal(text, p); err != nil {
+		return err
+	}
+	for _, at := range p.Stores {
+		backup, err := s.backupFor(ctx, at, p.Time)
+		if errors.Is(err, errLacks) {
+			p.Spoiled = err.Error()
+			return nil
+		} else if err != nil {
+			return err
+		}
+		p.backups = append(p.backups, backup)
+	}
+	return nil
+}
+
+func (s *survey) backupFor(ctx context.Context, at Place, taken time.Time) (_ string, err error) {
+	info, known := s.stanzas[at.Stanza]
+	if !known {
+		if info, err = s.repo.stanza(at.Stanza).Info(ctx); err != nil {
+			return "", err
+		}
+		s.stanzas[at.Stanza] = info
+	}
+	if at.System == 0 {
+		at.complete(info, taken)
+	}
+	key := fmt.Sprint(at.Stanza, " ", at.System)
+	if s.holdings[key] == nil {
+		s.holdings[key] = s.repo.holding(at.Stanza, info, at.System)
+	}
+	return s.holdings[key].backupFor(ctx, at)
+}
+
+// complete adds what store format 6 did not record.
+func (at *Place) complete(info pgbackrest.Stanza, taken time.Time) {
+	for _, db := range info.Databases {
+		if own := info.BackupsOf(db.System); at.System == 0 || len(own) > 0 && own[0].Timestamp.Stop <= taken.Unix() {
+			at.System = db.System
+		}
+	}
+	for _, megabytes := range []wal.LSN{16, 32, 64, 128, 256, 512, 1024, 8, 4, 2, 1} {
+		if at.SegmentSize = megabytes << 20; wal.SegmentName(at.Position.Timeline, at.Position.LSN-1, at.SegmentSize) == at.Segment {
+			break
+		}
+	}
+	if !at.External {
+		at.SegmentSize = wal.SegmentSize
+	}
+}
+
+// judge takes points in the log's order, of which the first and the last have been read. It reads few others: all the points between
+// two that restore from the same backups do so too, and all between two that lack the same file lack it.
+func (s *survey) judge(ctx context.Context, points []Point) error {
+	first, last, middle := points[0], points[len(points)-1], len(points)/2
+	if first.Spoiled == last.Spoiled && slices.Equal(first.backups, last.backups) && slices.EqualFunc(first.Stores, last.Stores, func(a, b Place) bool {
+		return a.Stanza == b.Stanza && a.Position.Timeline == b.Position.Timeline
+	}) {
+		for i := range points {
+			points[i].Spoiled = first.Spoiled
+		}
+		return nil
+	}
+	if len(points) <= 2 {
+		return nil
+	}
+	if err := s.read(ctx, &points[middle]); err != nil {
+		return err
+	}
+	return errors.Join(s.judge(ctx, points[:middle+1]), s.judge(ctx, points[middle:]))
+}
