@@ -35,7 +35,13 @@ func (s *session) supplyFacts(r *state.Request) error {
 		return nil
 	}
 	s.Tx.SurveyOwners()
-	if len(s.Tx.View.Owners) > 1 && (r.State.HiddenFact != "" || r.Kind == analyze.DDL) {
+	hidden := r.State.HiddenFact != ""
+	if r.State.HiddenFact == analyze.Populated {
+		hidden = slices.ContainsFunc(s.Tx.View.Catalog.Relations, func(rel *catalog.Relation) bool {
+			return rel.Kind == catalog.MaterializedView && s.Tx.View.Place(rel.Group).Store != s.Stores.First()
+		})
+	}
+	if len(s.Tx.View.Owners) > 1 && (hidden || r.State.Facts && r.Kind == analyze.DDL) {
 		e := sqlstate.Errorf(sqlstate.Unsupported, "a function, view or CREATE ... AS would get sizes or statistics from one store only")
 		e.Detail = r.State.HiddenFact
 		e.Hint = "Send its query by itself, or as INSERT ... SELECT. A function may ask for the size of a table that it names."

@@ -94,6 +94,9 @@ func (s State) Any() bool {
 	return !reflect.ValueOf(&s).Elem().IsZero()
 }
 
+// Populated is the HiddenFact that says whether a materialized view is filled.
+const Populated = "ispopulated"
+
 // ClassStatistics are the columns of pg_class that only a table's owner keeps.
 var ClassStatistics = []string{"reltuples", "relpages", "relallvisible", "relallfrozen"}
 
@@ -101,7 +104,7 @@ var (
 	relationFact = regexp.MustCompile(`^pg_((total_)?relation|table|indexes)_size$|^pg_stat_get_(xact_)?(numscans|lastscan|tuples_\w+|` +
 		`(live|dead)_tuples|blocks_\w+|(mod|ins)_since_\w+|(auto)?(vacuum|analyze)_count|last_(auto)?(vacuum|analyze)_time)$`)
 	ofServer       = regexp.MustCompile(`^(pg_|inet_server_|txid_|version$)`)
-	statisticsView = regexp.MustCompile(`^pg_stat(io|_xact)?_(user|all)_(tables|indexes)$|^pg_stats$`)
+	statisticsView = regexp.MustCompile(`^pg_stat(io|_xact)?_(user|all)_(tables|indexes)$|^pg_stats(_ext(_exprs)?)?$`)
 
 	quotedSetting = regexp.MustCompile(`(?i)set_config|\bset\s+((local|session)\s+)?([\w%"]+\.|%|'$)`)
 	quotedRoles   = regexp.MustCompile(`(?i)\b(create|alter|drop)\s+(role|user|group)\b`)
@@ -122,6 +125,9 @@ func (a *analysis) stateInExpression(s scope, m message) {
 		a.namesSource = a.namesSource || name == "source" || name == "reset_val"
 		if slices.Contains(ClassStatistics, name) && !s.own {
 			a.plan.State.HiddenFact = name
+		}
+		if (name == Populated || name == "relispopulated") && (!s.own || s.stored) && a.plan.State.HiddenFact == "" {
+			a.plan.State.HiddenFact = Populated
 		}
 		if a.plan.State.RowPlace = a.plan.State.RowPlace || name == "ctid"; len(n.Fields) > 1 {
 			a.fieldCall(s, row, name, nil)
