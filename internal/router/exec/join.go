@@ -111,6 +111,7 @@ func (a *across) run(r *state.Request) (tag string, err error) {
 	p := a.participants[home]
 	rewritten := *r
 	rewritten.Query, r.RanAt = query, p
+	rewritten.Query.Once = query.Once || r.State.Folds
 	evaluate := func() (string, error) {
 		if x.NoteUse(p, r); a.loose && !p.Begun() {
 			return x.runAlone(p, &rewritten)
@@ -349,7 +350,23 @@ func (a *across) exec(at int, queries []wire.Query) ([]wire.Result, error) {
 		return nil, err
 	}
 	defer a.listener.use(at)()
-	x, p := a.x, a.participants[at]
+	p := a.participants[at]
+	if a.plan == nil || !a.plan.State.Folds {
+		return a.send(p, queries)
+	}
+	// Fetches stay prepared, also for a statement that its client has planned each time.
+	results, err := a.send(p, append([]wire.Query{discardPlans}, queries...))
+	if len(results) == 0 {
+		return nil, err
+	}
+	if p.Conn() != nil {
+		p.Conn().PlannedFor = a.x.PID
+	}
+	return results[1:], err
+}
+
+func (a *across) send(p *txn.Participant, queries []wire.Query) ([]wire.Result, error) {
+	x := a.x
 	if a.proof == nil && (!a.loose || p.Begun()) { // a proof only follows up, and leaves the session to the statement beside it
 		return x.Tx.Exec(p, queries...)
 	}

@@ -10,11 +10,13 @@ import (
 	"cleave/internal/sql/analyze"
 )
 
+var discardPlans = wire.Query{SQL: `DISCARD PLANS`}
+
 // queueUnseen goes ahead of a statement, for the marks that it leaves on connections without a call that shows it.
 func (x *Executor) queueUnseen(p *txn.Participant, r *state.Request) {
 	if r.State.Folds && p.Conn().PlannedFor != x.PID {
 		p.Conn().PlannedFor = x.PID
-		p.Conn().QueueSilent(&wire.Query{SQL: `DISCARD PLANS`})
+		p.Conn().QueueSilent(&discardPlans)
 	}
 	if r.State.Discards || r.State.FreeSQL && state.Mentions(r, analyze.DiscardsSequences) {
 		x.Sequences.MissPending()
