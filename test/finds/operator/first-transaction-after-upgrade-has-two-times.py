@@ -45,16 +45,8 @@ with cluster("shared,s1", nodes=1, routers=1) as c:
     c.split("billing", "invoices", "s1", finish=False)
     for _ in range(3):
         threading.Thread(target=sell, daemon=True).start()
-    status = c.status()
-    names = [m["name"] for kind in ("routers", "coordinators", "movers") for m in status[kind]]
-    rig.CLEAVE = new
-    for name in names:
-        c("dev", "stop", name, "--dir", c.dir)
     first = next(ids)
-    for name in names:
-        c.start(name)
-    while c("status", "--check-members", check=False).returncode:
-        time.sleep(0.2)
+    c.upgrade(new)
     time.sleep(4)
     done.set()
     got = connect(dsn).execute(f"SELECT o.id - {first}, (o.at - i.at)::text FROM orders o JOIN invoices i ON order_id = o.id WHERE o.at <> i.at AND o.id > {first}").fetchall()
