@@ -1,5 +1,7 @@
 # How is a checkout batched whose inserts have triggers, policies and functions?
 
+Most of this has [left the product](resolved.md#what-left-the-product).
+
 Such inserts used to run for real, in [branches](branches.md). With all seven habits of the sample schema, a split then placed 0.9-1.0 of what one PostgreSQL does, and a sale day
 placed 490 of 1,000 orders a second. Before the split there is no other store for a branch, so each order held its row.
 
@@ -73,7 +75,7 @@ Twin triggers that fire for a replica would keep the plans, for one more edit of
 ## Checks
 
 The queue's simulation has members whose triggers draw before and in their turn, and finds two planted faults. It also found two real ones: a ticket could bring older ids to a further row
-at which a trigger had drawn, and triggers that fire before a turn could pass those that fire in one. `inserts-with-code-are-batched.py` compares about seventy schemas with one PostgreSQL,
+at which a trigger had drawn, and triggers that fire before a turn could pass those that fire in one. `inserts-with-code-get-one-postgres-answers.py` compares about seventy schemas with one PostgreSQL,
 and `fired-inserts-show-in-order.py` checks the order under faults.
 
 ## Wrong guesses

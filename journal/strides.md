@@ -1,5 +1,7 @@
 # Can fired updates share a statement?
 
+This has [left the product](resolved.md#what-left-the-product).
+
 A sale day of 2,000 orders/s with [all seven habits](habits.md) fell behind once its stock began to move. Each order's two updates fire triggers in the batch's serial step, and each was a statement of its own.
 **The day is still missed**: it places 1,630-1,800 orders/s, at a p99 of 1.6-3.8 s where 100 ms is the aim.
 

@@ -11,8 +11,7 @@ import (
 
 const (
 	habitPeriod = 1024 // transactions, after two of which a large basket is forgotten
-	maxReserved = 64
-	probeEvery  = 16 // of the transactions that are kept from tickets, one gets one, in case its kind has changed
+	probeEvery  = 16   // of the transactions that are kept from tickets, one gets one, in case its kind has changed
 	mostWasted  = 0.25
 	pioneerWait = 400 * time.Millisecond
 	rushWait    = time.Second // in its place, on a router whose every step is slow and cold
@@ -37,10 +36,9 @@ type Habit struct {
 
 // Sequel is what a transaction does after its first update. It outlasts catalogs, so it has only qualified names.
 type Sequel struct {
-	Draws    map[string]int // by sequence
+	Draws    map[string]int // by sequence, its inserts that draw from that
 	Live     map[string]int // by sequence, its statements that really run and draw from that
 	Writes   []string       // tables
-	More     bool           // it updates a further row after it has drawn
 	Ticketed bool           // it still has its ticket
 }
 
@@ -164,9 +162,21 @@ func (h *Habit) MayWasteTicket() bool {
 func (h *Habit) Expect() Sequel {
 	h.mu.Lock()
 	defer h.mu.Unlock()
-	all := Sequel{Draws: maps.Clone(h.after[0].Draws), Live: maps.Clone(h.after[0].Live), Writes: slices.Clone(h.after[0].Writes), More: h.after[0].More}
+	all := Sequel{Draws: maps.Clone(h.after[0].Draws), Live: maps.Clone(h.after[0].Live), Writes: slices.Clone(h.after[0].Writes)}
 	all.take(h.after[1])
 	return all
+}
+
+// ShortOf returns the sequences that an unfinished transaction has not yet drawn from as often as others have.
+func (s *Sequel) ShortOf(others Sequel) (sequences []string) {
+	for _, counts := range [][2]map[string]int{{s.Draws, others.Draws}, {s.Live, others.Live}} {
+		for sequence, n := range counts[1] {
+			if counts[0][sequence] < n && !slices.Contains(sequences, sequence) {
+				sequences = append(sequences, sequence)
+			}
+		}
+	}
+	return sequences
 }
 
 // Write adds a table.
@@ -177,7 +187,6 @@ func (s *Sequel) Write(table string) {
 }
 
 func (s *Sequel) take(other Sequel) {
-	s.More = s.More || other.More
 	for _, table := range other.Writes {
 		s.Write(table)
 	}
@@ -189,7 +198,7 @@ func most(counts, others map[string]int) map[string]int {
 		if counts == nil {
 			counts = map[string]int{}
 		}
-		counts[sequence] = max(counts[sequence], min(n, maxReserved))
+		counts[sequence] = max(counts[sequence], n)
 	}
 	return counts
 }

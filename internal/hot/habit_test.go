@@ -40,11 +40,11 @@ func TestAHabitExpectsTheMostOfLate(t *testing.T) {
 	var h Habit
 	const orders, lines = "orders", "lines"
 	usual := Sequel{Draws: map[string]int{orders: 1, lines: 2}}
-	h.Learn(Sequel{Draws: map[string]int{lines: 10 * maxReserved}, More: true})
+	h.Learn(Sequel{Draws: map[string]int{lines: 64}})
 	for range habitPeriod {
 		h.Learn(usual)
 	}
-	require.Equal(t, Sequel{Draws: map[string]int{orders: 1, lines: maxReserved}, More: true}, h.Expect())
+	require.Equal(t, Sequel{Draws: map[string]int{orders: 1, lines: 64}}, h.Expect())
 	for range habitPeriod {
 		h.Learn(usual)
 	}

@@ -57,7 +57,7 @@ func execute(t *testing.T, dsn, script string) {
 // newPlain returns databases on one new PostgreSQL, each with the checkouts' tables. Their superuser has a cluster's name.
 func newPlain(t *testing.T, databases int, checkouts []*checkout) []target {
 	t.Helper()
-	server := pgtest.Start(t, "fsync=off", "max_connections=400")
+	server := pgtest.Start(t, "fsync=off", "max_connections=400", "wal_level=logical")
 	execute(t, server.DSN, rolesSQL+"; CREATE ROLE app SUPERUSER LOGIN PASSWORD 'app'")
 	targets := make([]target, databases)
 	for i := range targets {

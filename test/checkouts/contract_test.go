@@ -181,8 +181,20 @@ func withoutRetried(t *testing.T, steps []step, answers [][]*statement) []step {
 	return steps
 }
 
-// heat has a crowd update row 0 until each router defers that.
-func (s stage) heat(t *testing.T, cluster *clustertest.Cluster) {
+// heater returns a function that heats some tables, unless it has just done so.
+func (s stage) heater(t *testing.T, cluster *clustertest.Cluster, tables ...string) func() {
+	t.Helper()
+	var heatedAt time.Time
+	return func() {
+		if time.Since(heatedAt) > 3*time.Second {
+			s.heat(t, cluster, tables)
+			heatedAt = time.Now()
+		}
+	}
+}
+
+// heat has crowds update row 0 of each table, until each router defers that of stock.
+func (s stage) heat(t *testing.T, cluster *clustertest.Cluster, tables []string) {
 	t.Helper()
 	for i, dsn := range s.dsns {
 		deferred := func() int {
@@ -191,11 +203,11 @@ func (s stage) heat(t *testing.T, cluster *clustertest.Cluster) {
 		before := deferred()
 		require.Eventually(t, func() bool {
 			var crowd sync.WaitGroup
-			for range crowdSize {
+			for _, table := range slices.Repeat(tables, crowdSize) {
 				crowd.Go(func() {
 					on := connect(dsn, "", "unnamed")
 					defer on.close()
-					for _, sql := range []string{"BEGIN", "UPDATE @stock SET n = 1 WHERE id = 0", "SELECT pg_sleep(0.01)", "ROLLBACK"} {
+					for _, sql := range []string{"BEGIN", "UPDATE " + table + " SET n = 1 WHERE id = 0", "SELECT pg_sleep(0.01)", "ROLLBACK"} {
 						on.run(s.own(sql))
 					}
 				})
@@ -225,14 +237,11 @@ func TestAnsweringEarlyKeepsItsContract(t *testing.T) {
 	}
 	for i, c := range copies {
 		subject, reference := stage{c, cluster.Dev.RouterDSNs()}, stage{c, plain.dsns}
-		var heatedAt time.Time
+		heat := subject.heater(t, cluster, "@stock")
 		for _, protocol := range [][]string{{"literals", "unnamed", "binary"}, {"unnamed"}}[i] {
 			for _, sch := range readSchedules(t) {
+				heat()
 				t.Run(c.name+"/"+protocol+"/"+sch.name, func(t *testing.T) {
-					if time.Since(heatedAt) > 3*time.Second {
-						subject.heat(t, cluster)
-						heatedAt = time.Now()
-					}
 					answers := subject.play(sch.steps, protocol)
 					shown := transcript(&attempt{statements: slices.Concat(answers...)})
 					expected := reference.play(withoutRetried(t, sch.steps, answers), protocol)

@@ -11,7 +11,7 @@ import (
 	"cleave/internal/testkit/clustertest"
 )
 
-// rushSize clients make routers answer blind updates from allotments.
+// rushSize clients are a rush for each router.
 const rushSize = 3 * crowdSize
 
 // rush is a large crowd. Each time that a checkout has been shown the first product's stock, another connection looks for the orders
@@ -25,7 +25,7 @@ func (t *trial) rush(midway func()) {
 	t.rushWith(orders, midway)
 }
 
-// sellOutInARush begins with enough for allotments.
+// sellOutInARush begins with enough for the first to be deferred.
 func (t *trial) sellOutInARush() {
 	t.alone("little is left", func(s *site) *attempt {
 		s.must("UPDATE @stock SET available = $1 WHERE product = 1", 8*rushSize)
@@ -96,7 +96,7 @@ func TestRushesThroughFaults(t *testing.T) {
 	victims := []string{cluster.Dev.Config.Routers[1].Name, cluster.Dev.Config.Coordinators[0].Name, "", ""}
 	for i, c := range checkouts {
 		for _, f := range conduct(c, subject, reference, func(tr *trial, plain *site) {
-			const metric = "cleave_hot_allotted_total"
+			metric := c.own(`cleave_hot_deferred_total\{table="public.@stock"\}`)
 			before, deadline := cluster.Metric(router, metric), time.Now().Add(2*time.Minute)
 			for tr.rush(nil); c.is("kind", "blind") && cluster.Metric(router, metric) == before; {
 				require.True(t, time.Now().Before(deadline), "%s: no rush has raised %s", c, metric)

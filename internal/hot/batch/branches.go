@@ -106,7 +106,6 @@ func (r *run) finishBranches(p *place, decided bool) (wait func()) {
 			for _, earlier := range shares {
 				<-earlier.finished
 			}
-			awaitLeavers(p.guests, at)
 			r.finishIn(at, branches)
 		})
 	}

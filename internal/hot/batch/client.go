@@ -19,7 +19,6 @@ import (
 type Client struct {
 	coordinators *rpc.Client
 	own          *Service
-	listener     listener
 	last         atomic.Uint64
 	unreached    atomic.Pointer[time.Time] // since when no coordinator has reached the stores that were wanted
 }

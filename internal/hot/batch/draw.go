@@ -41,6 +41,7 @@ type drawing struct {
 type drawnFrom struct {
 	Values  []int64
 	Ceiling string
+	Seen    int64 // the last disturbance before
 }
 
 func (s *Service) initDrawer(at *store.Store, d *drawer) {
@@ -114,7 +115,7 @@ func (d *drawer) join(want Draw, shown, patient bool) func() (Drawn, error) {
 		if <-round.Done; shared.errs[i] != nil {
 			return Drawn{}, fmt.Errorf("draw ids in store %s: %w", d.at.Name, shared.errs[i])
 		}
-		return Drawn{Values: shared.drawn[i].Values[first:][:want.Count], Run: shared.run, Kept: shown && shared.kept()}, nil
+		return Drawn{Values: shared.drawn[i].Values[first:][:want.Count], Seen: Seen{Store: d.at.Name, Disturbance: shared.drawn[i].Seen, Run: shared.run}, Kept: shown && shared.kept()}, nil
 	}
 }
 
@@ -149,9 +150,9 @@ func (d *drawer) fill(shared *drawing) {
 func (d *drawer) query(g *store.Grant, shared *drawing, from, to int) error {
 	ctx, cancel := context.WithTimeout(g.Context(), drawTimeout)
 	defer cancel()
-	rows, _ := g.Pool.Query(ctx, `SELECT ids, coalesce(CASE WHEN (SELECT $4::bool) THEN cleave.draw_ceiling($5, name) END, '') FROM (
-			SELECT name, ARRAY(SELECT nextval(name::regclass) FROM generate_series(1, count)) AS ids
-			FROM cleave.begin_rehearsals(''), unnest((SELECT $1::text[]), (SELECT $2::int[]), (SELECT $3::int[])) d (name, grp, count)
+	rows, _ := g.Pool.Query(ctx, `SELECT ids, coalesce(CASE WHEN (SELECT $4::bool) THEN cleave.draw_ceiling($5, name) END, ''), seen FROM (
+			SELECT name, seen, ARRAY(SELECT nextval(name::regclass) FROM generate_series(1, count)) AS ids
+			FROM cleave.begin_rehearsals('') seen, unnest((SELECT $1::text[]), (SELECT $2::int[]), (SELECT $3::int[])) d (name, grp, count)
 			WHERE cleave.enter(grp) >= 0 OFFSET 0) drawn`, // arrays that it could see would have the planner run each time
 		shared.sequences[from:to], shared.groups[from:to], shared.counts[from:to], shared.shown, d.Token())
 	drawn, err := pgx.CollectRows(rows, pgx.RowToStructByPos[drawnFrom])

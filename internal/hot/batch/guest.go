@@ -1,7 +1,6 @@
 package batch
 
 import (
-	"context"
 	"encoding/binary"
 	"slices"
 	"time"
@@ -9,7 +8,6 @@ import (
 	"cleave/internal/hot/queue"
 	"cleave/internal/hot/shape"
 	"cleave/internal/pg/wire"
-	"cleave/internal/store"
 )
 
 // LockAsGuest locks rows that the queue has granted with these Lockers, and keeps how it has found them for Leave.
@@ -40,41 +38,6 @@ func (t *Txn) LockAsGuest(token string, spec *shape.Spec, rows []string, lockers
 func (t *Txn) Changes(rows []string) {
 	for i, stay := range t.stays {
 		t.stays[i].Changed = stay.Changed || slices.Contains(rows, stay.Row)
-	}
-}
-
-// Decided gives a guest's rows back, while it is still prepared in other stores than theirs.
-func (t *Txn) Decided(at string) {
-	if t.at != nil {
-		t.at.Tell(method, encode(&Request{Txn: t.id, End: true, Stays: t.stays, DecidedAt: at}))
-	}
-}
-
-// leaver is such a guest. The next batches have passed their barriers already, so they must see to it themselves that it shows first.
-type leaver struct {
-	decider  string
-	finished chan struct{}
-}
-
-// noteLeaver takes an End, or a lost connection. It is true if another End is to follow.
-func (s *Service) noteLeaver(caller context.Context, id queue.ID, decidedAt string) bool {
-	if decidedAt != "" && s.callers[caller][id] { // or else its last End has overtaken this one
-		s.leavers[id] = leaver{decidedAt, make(chan struct{})}
-		return true
-	}
-	if l, leaving := s.leavers[id]; leaving {
-		close(l.finished)
-		delete(s.leavers, id)
-	}
-	return false
-}
-
-// awaitLeavers waits until they show in a store.
-func awaitLeavers(leavers []leaver, at *store.Store) {
-	for _, l := range leavers {
-		if l.decider != at.Name {
-			<-l.finished
-		}
 	}
 }
 

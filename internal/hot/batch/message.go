@@ -13,30 +13,28 @@ import (
 )
 
 // method carries the version of these messages.
-const method = "hot/9"
+const method = "hot/10"
 
 // Request is what a router asks of the queue for one transaction.
 type Request struct {
 	_ struct{} `cbor:",toarray"`
 	queue.Request
-	Txn       queue.ID
-	End       bool         // in place of a request
-	Abandons  bool         // of End: its last request may be yet to arrive, and nobody waits for the answer
-	Claiming  bool         // of End: it keeps its claims until another
-	Locked    *Locked      // in place of a request
-	Drew      *Drew        // likewise
-	Notes     []Note       // that it has found under its locks
-	Traces    []Traced     // likewise
-	Stays     []queue.Stay // of End
-	DecidedAt string       // of a guest's End: the store. Another End follows once it is committed in all.
-	Origin    Ref
-	Tables    []Ref     // Specs by which the rows can be looked at
-	Draws     []Draw    // of a ticket
-	Into      []Feed    // likewise
-	Shown     bool      // likewise: its client could store its ids in another store
-	Deferred  *Deferred // of a commit
-	Unusual   bool      // likewise: not all its updates are those of a rush
-	Bodies    map[Ref][]byte
+	Txn      queue.ID
+	End      bool         // in place of a request
+	Abandons bool         // of End: its last request may be yet to arrive, and nobody waits for the answer
+	Claiming bool         // of End: it keeps its claims until another
+	Locked   *Locked      // in place of a request
+	Drew     *Drew        // likewise
+	Notes    []Note       // that it has found under its locks
+	Traces   []Traced     // likewise
+	Stays    []queue.Stay // of End
+	Origin   Ref
+	Tables   []Ref     // Specs by which the rows can be looked at
+	Draws    []Draw    // of a ticket, or of its turn to draw
+	Into     []Feed    // likewise
+	Shown    bool      // likewise: its client could store its ids in another store
+	Deferred *Deferred // of a commit
+	Bodies   map[Ref][]byte
 }
 
 // Drew ends a turn at some sequences. See queue.Drawn.
@@ -106,8 +104,6 @@ type Insert struct {
 	Values  [][]byte
 	Hidden  []Hidden
 	Parents []Parent
-	Inputs  [][]byte // of its Firing
-	Follows int      // how many of the Steps came before it
 }
 
 // Hidden is a value that the batch draws.
@@ -172,7 +168,7 @@ type Reply struct {
 type Drawn struct {
 	_      struct{} `cbor:",toarray"`
 	Values []int64
-	Run    int64
+	Seen   Seen
 	Kept   bool // they would survive a failover
 }
 

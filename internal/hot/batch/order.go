@@ -25,7 +25,6 @@ type place struct {
 	id       xact.ID
 	prepared []*store.Store
 	ahead    []*place
-	guests   []leaver // that are ahead too
 	entered  time.Time
 	finished chan struct{}
 
@@ -86,7 +85,6 @@ func (o *order) keepPace(p *place) {
 
 // follows waits for all but the last of the batches ahead in a store. That one is waited for there, which saves a round trip.
 func (o *order) follows(p *place, at *store.Store) []xact.ID {
-	awaitLeavers(p.guests, at)
 	o.awaitBranches(p, at)
 	o.mu.Lock()
 	ahead := preparedIn(p.ahead, at)

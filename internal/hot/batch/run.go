@@ -61,22 +61,16 @@ type run struct {
 	shares  []*share
 	ids     func() error // waits for the hidden ids, and puts them in
 
-	turns       chan queue.Turn
-	awaitTurn   func() error
-	ended       chan struct{} // closed once it can lock no more rows
-	turn        queue.Turn
-	known       map[Noted]int64 // the notes that the queue had heeded when it began
-	guestsAhead []leaver        // when it got its turn
-	parted      bool            // a stride has failed
-	reported    bool
-	cause       error // why it was not decided
-	last        time.Time
-	turned      time.Time // when it got its turn
-	stages      map[string]time.Duration
-
-	firesUnder map[string]bool // the rows in whose order its triggers draw before its turn
-	ahead      []*run          // see firingAhead
-	fired      sync.Map        // see firedIn
+	turns     chan queue.Turn
+	awaitTurn func() error
+	ended     chan struct{} // closed once it can lock no more rows
+	turn      queue.Turn
+	known     map[Noted]int64 // the notes that the queue had heeded when it began
+	reported  bool
+	cause     error // why it was not decided
+	last      time.Time
+	turned    time.Time // when it got its turn
+	stages    map[string]time.Duration
 
 	mu      sync.Mutex // guards the members' fates and the outcome
 	outcome queue.Outcome
@@ -93,8 +87,7 @@ func (s *Service) newRun(b *queue.Batch) *run {
 	}
 	r.members, r.origin, r.awaitTurn = r.all, s.calls[b.Leader].origin, sync.OnceValue(r.askForTurn)
 	r.stages["queue"] = r.last.Sub(s.calls[b.Leader].arrived)
-	r.firesUnder = map[string]bool{}
-	if r.ahead = r.firingAhead(); !b.Careful {
+	if !b.Careful {
 		r.ids = r.drawHidden()
 	}
 	return r
@@ -131,7 +124,7 @@ func (r *run) drawHidden() func() error {
 			return err
 		}
 		for i, d := range draws {
-			if slices.ContainsFunc(r.shares, func(sh *share) bool { return sh.at.Name == d.Store && sh.conn.Primary.Run() != drawn[i].Run }) {
+			if slices.ContainsFunc(r.shares, func(sh *share) bool { return sh.at.Name == d.Store && sh.conn.Primary.Run() != drawn[i].Seen.Run }) {
 				return errSpoilt
 			}
 		}
@@ -149,7 +142,6 @@ func (r *run) drawHidden() func() error {
 func (r *run) commit() {
 	err := r.attempt()
 	close(r.ended)
-	r.ahead = nil
 	for _, sh := range r.shares {
 		sh.release()
 	}
@@ -363,9 +355,8 @@ func (r *run) prepareAndDecide(barriers []func(context.Context) error) error {
 	var checks errgroup.Group
 	defer func() { cancel(); _ = checks.Wait() }()
 	checks.Go(func() error {
-		r.decider.copyRows()
-		if err := r.decider.fireEarly(); err != nil || len(r.decider.calls) == 0 {
-			return err
+		if r.decider.copyRows(); len(r.decider.calls) == 0 {
+			return nil
 		}
 		_, err := r.decider.send()
 		return err
@@ -397,8 +388,6 @@ func (r *run) prepareAndDecide(barriers []func(context.Context) error) error {
 			r.cause = r.awaitTurn()
 		}
 		if r.cause == nil {
-			place.guests = r.guestsAhead
-			awaitLeavers(place.guests, r.decider.at)
 			r.cause = r.confirmReads()
 		}
 		if r.cause != nil {
@@ -491,7 +480,7 @@ func (r *run) diagnose(err error) {
 	r.outcome.Doubt = false
 	blamed := slices.ContainsFunc(r.members, func(m *member) bool { return m.fate >= delayed })
 	switch e, _ := errors.AsType[*pgconn.PgError](err); {
-	case code == errSpoilt.Code || blamed || r.parted:
+	case code == errSpoilt.Code || blamed:
 	case isWait(code):
 		r.outcome.Locked = true
 	case code == "" || isPassing(code) || code == sqlstate.Retry && e.Routine == "":

@@ -1,7 +1,6 @@
 package batch
 
 import (
-	"cmp"
 	"context"
 	"encoding/binary"
 	"maps"
@@ -9,9 +8,6 @@ import (
 	"sync"
 	"sync/atomic"
 	"time"
-
-	lru "github.com/hashicorp/golang-lru/v2"
-	"golang.org/x/sync/errgroup"
 
 	"cleave/internal/base/combine"
 	"cleave/internal/hot/queue"
@@ -25,7 +21,6 @@ import (
 type scout struct {
 	*Service
 	means  atomic.Pointer[means]
-	seers  *lru.Cache[string, *origin] // by row, where policies could hide it from the others
 	rounds combine.Queue[map[string]queue.Trace]
 	oldest atomic.Uint32 // horizon
 
@@ -105,16 +100,12 @@ type means struct {
 
 func (s *Service) scoutFor(table string) *scout {
 	if s.tables[table] == nil {
-		seers, _ := lru.New[string, *origin](maxKnown)
-		s.tables[table] = &scout{Service: s, seers: seers, rounds: combine.Queue[map[string]queue.Trace]{Width: 2}}
+		s.tables[table] = &scout{Service: s, rounds: combine.Queue[map[string]queue.Trace]{Width: 2}}
 	}
 	return s.tables[table]
 }
 
-func (sc *scout) learn(spec *shape.Spec, o *origin, rows ...string) {
-	for i := 0; spec.Policed() && i < len(rows); i++ {
-		sc.seers.Add(rows[i], o)
-	}
+func (sc *scout) learn(spec *shape.Spec, o *origin) {
 	if m := sc.means.Load(); m == nil || *m != (means{spec, o}) {
 		sc.means.Store(&means{spec, o})
 	}
@@ -128,7 +119,7 @@ func (sc *scout) look(some map[string]queue.Trace, patient bool) {
 			maps.Copy(traces, more)
 		}
 		rows := slices.Collect(maps.Keys(traces))
-		found, xmin, err := sc.queryAll(rows, traces)
+		found, xmin, err := sc.query(rows, traces)
 		passing := err != nil && sc.mayPass(err)
 		sc.post(func(now time.Time) {
 			if xmin != 0 {
@@ -150,37 +141,10 @@ func (sc *scout) look(some map[string]queue.Trace, patient bool) {
 func (sc *scout) mayPass(err error) bool {
 	code, spec := sqlstate.Of(err), sc.means.Load().spec
 	at, _ := sc.Picture().Owner(spec.Group)
-	return (code == "" || isWait(code) || isPassing(code)) && (at == nil || at.Name == spec.Store)
+	return (code == "" || code == sqlstate.Retry || isWait(code) || isPassing(code)) && (at == nil || at.Name == spec.Store)
 }
 
-// queryAll looks at each row under an origin that can see it.
-func (sc *scout) queryAll(rows []string, traces map[string]queue.Trace) (found map[string]sighting, xmin uint32, err error) {
-	if m := sc.means.Load(); m == nil || !m.spec.Policed() || rows == nil {
-		return sc.query(nil, rows, traces)
-	}
-	bySeer := map[*origin][]string{}
-	for _, row := range rows {
-		o, _ := sc.seers.Peek(row)
-		bySeer[o] = append(bySeer[o], row)
-	}
-	var mu sync.Mutex
-	var all errgroup.Group
-	found = map[string]sighting{}
-	for o, rows := range bySeer {
-		all.Go(func() error {
-			more, horizon, err := sc.query(o, rows, traces)
-			mu.Lock()
-			defer mu.Unlock()
-			maps.Copy(found, more)
-			xmin = horizon
-			return err
-		})
-	}
-	err = all.Wait()
-	return found, xmin, err
-}
-
-func (sc *scout) query(seer *origin, rows []string, traces map[string]queue.Trace) (found map[string]sighting, xmin uint32, err error) {
+func (sc *scout) query(rows []string, traces map[string]queue.Trace) (found map[string]sighting, xmin uint32, err error) {
 	m := sc.means.Load()
 	if m == nil {
 		return nil, 0, nil
@@ -189,7 +153,7 @@ func (sc *scout) query(seer *origin, rows []string, traces map[string]queue.Trac
 	if err != nil {
 		return nil, 0, err
 	}
-	conn, err := sc.connect(at, cmp.Or(seer, m.origin), pool.Aside)
+	conn, err := sc.connect(at, m.origin, pool.Aside)
 	if err != nil {
 		return nil, 0, err
 	}

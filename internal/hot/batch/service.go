@@ -68,11 +68,9 @@ type Service struct {
 	name    string // of this queue, and of no other
 	ranks   int64  // the serial from which its tickets count
 	order   order
-	recalls recallLog
 	others  *barrier.Barrier // for all but its own batches
 	prober  *foreignkey.Prober
 	drawers store.ByStore[drawer]
-	timers  sync.Map // by shape.Target
 	watches sync.Map // by store and table
 	specs   *lru.Cache[Ref, *shape.Spec]
 	origins *lru.Cache[Ref, *origin]
@@ -83,7 +81,6 @@ type Service struct {
 	callers  map[context.Context]map[queue.ID]bool // each connection's transactions
 	tables   map[string]*scout                     // by store and table
 	runs     map[*queue.Batch]*run
-	leavers  map[queue.ID]leaver
 	heeded   map[Noted]int64
 	warmed   time.Time // by readyForFlips
 	rounds   int       // of that
@@ -113,7 +110,6 @@ type call struct {
 	reply   Reply
 	err     error
 
-	apart       bool // its steps share no stride
 	lookedAhead bool
 }
 
@@ -122,7 +118,7 @@ func NewService(c Cluster) *Service {
 	s := &Service{
 		Cluster: c, prober: foreignkey.NewProber(c.Token, c.Pools), events: make(chan func(time.Time), 4096), queue: queue.New(),
 		calls: map[queue.ID]*call{}, callers: map[context.Context]map[queue.ID]bool{}, tables: map[string]*scout{},
-		runs: map[*queue.Batch]*run{}, heeded: map[Noted]int64{}, leavers: map[queue.ID]leaver{}, name: rand.Text()[:12], ranks: xact.NewRanks(),
+		runs: map[*queue.Batch]*run{}, heeded: map[Noted]int64{}, name: rand.Text()[:12], ranks: xact.NewRanks(),
 	}
 	s.others = barrier.Ignoring(c.Stores, s.order.has)
 	s.specs, _ = lru.New[Ref, *shape.Spec](maxKnown)
@@ -134,7 +130,7 @@ func NewService(c Cluster) *Service {
 		if !slices.Equal(s.calls[leader].fired, c.fired) {
 			return false
 		}
-		return o == c.origin || !c.acts() && !slices.ContainsFunc(c.rights, func(r right) bool { return !o.rights[r] })
+		return o == c.origin || c.fired == nil && !slices.ContainsFunc(c.rights, func(r right) bool { return !o.rights[r] })
 	}
 	s.queue.TableOf = shape.TableOfRow
 	go s.loop()
@@ -144,7 +140,6 @@ func NewService(c Cluster) *Service {
 // Serve takes the routers' requests.
 func (s *Service) Serve(server *rpc.Server) {
 	server.Handle(method, s.handle)
-	server.Handle(recallMethod, s.recalls.handle)
 	server.Handle(expectMethod, s.expect)
 }
 
@@ -196,9 +191,6 @@ func (s *Service) handle(ctx context.Context, request []byte) ([]byte, error) {
 	}
 	select {
 	case <-c.done:
-		if c.Want == queue.Hold || c.Want == queue.Roam || c.Counts || c.Unusual {
-			s.recalls.add(c.Rows)
-		}
 		return encode(&c.reply), c.err
 	case <-s.Stores.Context().Done():
 		return nil, errStopped
@@ -299,7 +291,7 @@ func (s *Service) ask(now time.Time, c *call) {
 	}
 	for _, spec := range c.specs {
 		if spec.Update != nil {
-			s.scoutFor(spec.Name()).learn(spec, c.origin, c.Rows...)
+			s.scoutFor(spec.Name()).learn(spec, c.origin)
 		}
 	}
 	for _, n := range c.Notes {
@@ -320,9 +312,7 @@ func (s *Service) end(now time.Time, c *call) {
 	if c.Abandons {
 		s.abandoned.Add(c.Txn, struct{}{})
 	}
-	if !s.noteLeaver(c.caller, c.Txn, c.DecidedAt) {
-		delete(s.callers[c.caller], c.Txn)
-	}
+	delete(s.callers[c.caller], c.Txn)
 	s.takeStays(now, c)
 	s.queue.End(now, c.Txn)
 }
@@ -330,7 +320,6 @@ func (s *Service) end(now time.Time, c *call) {
 // hangUp ends the transactions of a router that has gone. It has most likely aborted those that were to commit.
 func (s *Service) hangUp(caller context.Context, now time.Time) {
 	for id := range s.callers[caller] {
-		s.noteLeaver(caller, id, "")
 		s.queue.End(now, id)
 	}
 	delete(s.callers, caller)
@@ -342,7 +331,7 @@ func (s *Service) perform(action queue.Action) {
 		c := s.calls[a.ID]
 		delete(s.calls, a.ID)
 		c.reply.Batons, c.reply.Lockers, c.reply.Awaited = a.Batons, a.Lockers, a.Awaited
-		if c.reply.Serial = s.ranks + int64(a.Place); c.Want == queue.Draw && a.Verdict == queue.Granted {
+		if c.reply.Serial = s.ranks + int64(a.Place); c.Baton != 0 && a.Verdict == queue.Granted {
 			s.afterDraws(c.Sequences, c.done)
 			return
 		}
@@ -377,7 +366,6 @@ func (s *Service) perform(action queue.Action) {
 		s.forgetDeparted(s.Picture())
 	case queue.Turn:
 		if r := s.runs[a.Batch]; r != nil { // it may have failed since the turn was given
-			r.guestsAhead = slices.Collect(maps.Values(s.leavers))
 			r.turns <- a
 		}
 	}

@@ -27,7 +27,7 @@ var batchSettings = map[string]string{
 	"application_name": "cleave batch", "search_path": "pg_catalog", "client_encoding": "UTF8", "default_transaction_read_only": "off",
 	"default_transaction_isolation": "read committed", "statement_timeout": "0", "idle_session_timeout": "0",
 	"lock_timeout": "50ms", "idle_in_transaction_session_timeout": "500ms",
-	"plan_cache_mode": "force_generic_plan", "jit": "off", "enable_seqscan": "off", "enable_tidscan": "on", "enable_hashjoin": "off", "enable_mergejoin": "off",
+	"plan_cache_mode": "force_generic_plan", "jit": "off", "enable_seqscan": "off", "enable_hashjoin": "off", "enable_mergejoin": "off",
 }
 
 var checkBatch = wire.Query{SQL: `SELECT cleave.check_batch()`}
@@ -35,10 +35,12 @@ var checkBatch = wire.Query{SQL: `SELECT cleave.check_batch()`}
 // share is a batch's work in one store.
 type share struct {
 	*run
-	acting
 	at         *store.Store
 	conn       *pool.Conn
 	targets    []shape.Target
+	logs       []shape.Target
+	replans    bool  // it fires triggers
+	server     int64 // the run of the one that has its locks
 	keys       []*keyCheck
 	calls      []statement // of the pipeline that is being made
 	xid        uint32
@@ -178,7 +180,7 @@ func (sh *share) copyRows() {
 	for _, m := range sh.members {
 		for _, row := range m.Deferred.Inserts {
 			spec := m.specs[row.Spec]
-			if spec.Store != sh.at.Name || spec.OnInsert != nil {
+			if spec.Store != sh.at.Name {
 				continue
 			}
 			if bySpec[spec] == nil {
@@ -234,11 +236,7 @@ func (sh *share) lockRows() {
 				sh.sight(row, found[row], f.steps[row])
 			}
 		})
-		sh.calls[len(sh.calls)-1].fail = func(e *pgconn.PgError) {
-			if sh.lockFailed = true; f.specs[0].Policed() && e.Where != "" && !isWait(e.Code) && !isPassing(e.Code) { // a policy's function has failed
-				sh.failedNote = f.specs[0].Firing().FailureNote
-			}
-		}
+		sh.calls[len(sh.calls)-1].fail = func(*pgconn.PgError) { sh.lockFailed = true }
 	}
 }
 
@@ -281,7 +279,6 @@ func (sh *share) updateRows() {
 	sh.add(checkBatch, nil)
 	for _, f := range sh.folds {
 		if f.specs[0].Firing() != nil {
-			sh.findRows(f)
 			continue
 		}
 		q, steps := f.query()
@@ -313,9 +310,6 @@ func (sh *share) updateRows() {
 // Exec implements wire.Execer for a store that is prepared: the batch's work goes ahead of the PREPARE.
 func (sh *share) Exec(_ context.Context, prepare ...wire.Query) ([]wire.Result, error) {
 	sh.copyRows()
-	if sh.err = sh.fireEarly(); sh.err != nil {
-		return nil, sh.err
-	}
 	if len(sh.folds) > 0 {
 		if _, sh.err = sh.send(); sh.err == nil {
 			sh.err = sh.awaitTurn()

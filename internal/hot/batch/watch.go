@@ -81,11 +81,6 @@ func (s *Service) awaitWatches(c *call) {
 	feeds := c.Into
 	if c.Want == queue.Commit {
 		for _, row := range c.Deferred.Inserts {
-			if spec := c.specs[row.Spec]; c.FiresAhead != nil && spec.OnInsert != nil {
-				for _, sequence := range spec.OnInsert.Draws {
-					feeds = append(feeds, Feed{Store: spec.Store, Relation: sequence})
-				}
-			}
 			for _, h := range row.Hidden {
 				spec := c.specs[row.Spec]
 				feeds = append(feeds, Feed{Store: spec.Store, Relation: spec.Table}, Feed{Store: spec.Store, Relation: h.Sequence})

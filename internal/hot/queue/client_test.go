@@ -266,14 +266,14 @@ func (c *client) drawLive(sequence int, later ...string) bool {
 	baton := len(s.batons)
 	s.batons = append(s.batons, true)
 	defer func() { s.batons[baton] = false }()
-	call := c.ask(Request{Want: Draw, Ticketed: true, Sequences: []string{strconv.Itoa(sequence)}, Later: later, Baton: int64(baton)}, nil)
+	call := c.ask(Request{Want: Draw, Ticketed: true, Sequences: []string{strconv.Itoa(sequence)}, Later: later, Baton: int64(baton) + 1}, nil)
 	if call.verdict != Granted {
 		return false
 	}
 	if c.sleep(s.hop()); c.chance(s.failures) { // before it has waited
 		return false
 	}
-	for s.planted != "a statement waits for no baton" && slices.ContainsFunc(call.batons, func(b int64) bool { return s.batons[b] }) {
+	for s.planted != "a statement waits for no baton" && slices.ContainsFunc(call.batons, func(b int64) bool { return s.batons[b-1] }) {
 		c.sleep(poll)
 	}
 	c.give(sequence, c.nextval(sequence))

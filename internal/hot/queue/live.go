@@ -7,6 +7,8 @@ import "slices"
 // Each has taken a lock in its store, its baton, which it drops as it ends. Its turn names the batons that it must wait for there,
 // so no round trip lies between two statements.
 //
+// A deferred statement that needs ids once its ticket has had some takes such a turn too. It has no baton: the queue's owner draws for it at once.
+//
 // A ticket names the sequences that it is likely to draw from in that way, and later tickets wait for it before they draw from
 // those. That only spares it a failure: it is passed if a later one has drawn from a sequence before it does.
 
@@ -18,7 +20,7 @@ type draws struct {
 	later  []string // that its statements are likely to draw from
 	now    []string // that one of them is drawing from
 	used   []string // that it has drawn from, in any way
-	handed []string // those of them whose ids came with the ticket
+	handed []string // those of them whose ids came with an answer
 	baton  int64    // of the present one
 	turns  int      // how many it has had
 }
@@ -43,7 +45,7 @@ func (a *advance) followsDrawer(t *txn, rows []*row) bool {
 	}
 	for _, r := range rows {
 		for _, other := range slices.Backward(r.drawnBefore(t)) { // the nearest is the likeliest
-			if k := other.ticket; (meet(k.later, t.Sequences) || t.Want != Draw && meet(k.now, t.Sequences)) && a.worthWaiting(other, a.now) {
+			if k := other.ticket; (meet(k.later, t.Sequences) || t.Baton == 0 && meet(k.now, t.Sequences)) && a.worthWaiting(other, a.now) {
 				return true
 			}
 		}
@@ -89,26 +91,29 @@ func (a *advance) letDraw(t *txn) {
 	}
 	batons := t.use()
 	k.later, k.now, k.baton, k.issued = t.Later, t.Sequences, t.Baton, a.now // its wait was not its client's doing
-	k.turns++
+	if k.turns++; t.Baton == 0 {
+		k.handed = union(k.handed, t.Sequences)
+		a.endDraw(k)
+	}
 	t.Want = nothing
 	a.actions = append(a.actions, Answer{ID: t.id, Batons: batons})
 }
 
 // use notes that a ticket draws from its request's sequences. A statement follows those that are still drawing from them, and
-// ids that come with a ticket pass those.
+// ids that come with an answer pass those.
 func (t *txn) use() (batons []int64) {
 	t.ticket.used = union(t.ticket.used, t.Sequences)
 	for _, r := range t.ticket.rows {
 		for _, other := range r.drawing {
 			switch {
 			case other.passed || !meet(other.now, t.Sequences) || slices.Contains(batons, other.baton):
-			case t.Want == Draw:
+			case t.Baton != 0:
 				batons = append(batons, other.baton)
 			default:
 				other.passed = true
 			}
 		}
-		if t.Want == Draw {
+		if t.Baton != 0 {
 			r.drawing = append(r.drawing, t.ticket)
 		}
 	}

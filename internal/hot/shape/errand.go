@@ -19,7 +19,7 @@ type Errand struct {
 // RecognizeErrand returns nil for any other statement. Its values must be parameters.
 func RecognizeErrand(sql string, plan *analyze.Plan, cat *catalog.Catalog) *Errand {
 	tree, err := analyze.Statement{SQL: sql}.Tree()
-	if err != nil || len(analyze.Find[*pg.RangeVar](tree)) != 1 || len(plan.Rereads)+len(plan.Steady) > 0 {
+	if err != nil || len(analyze.Find[*pg.RangeVar](tree)) != 1 || len(plan.Rereads)+len(plan.Steady) > 0 || cat.HasHiddenCode() {
 		return nil
 	}
 	e := &Errand{Table: target(analyze.Find[*pg.RangeVar](tree)[0], plan, cat)}

@@ -2,6 +2,7 @@ package shape
 
 import (
 	"fmt"
+	"math"
 	"slices"
 	"strings"
 
@@ -19,14 +20,12 @@ const maxRows = 64
 // Insertion is the rehearsal of an insert. It returns a row for each of the statement's.
 type Insertion struct {
 	Query
-	Calling
-	Triggered
-	Table *Table
-	Spec  *Spec
-	Slots []Slot
-	Skips bool // it leaves out a duplicate
+	Table  *Table
+	Spec   *Spec
+	Slots  []Slot
+	Cached []Slot // from sequences with a CACHE, which the rehearsal draws from even after an update
+	Skips  bool   // it leaves out a duplicate
 
-	Visible bool // no policy hides its rows from its transaction
 	// Timed is whether the time goes nowhere but into columns as it is, so that another time can still take its place.
 	Timed   bool
 	Width   int // how many columns it returns
@@ -35,7 +34,6 @@ type Insertion struct {
 	returned []int    // the columns of that list, with -1 for any other expression
 	spaced   []int    // the columns of shown ids that must be unused
 	timed    [][2]int // the rows and columns that take the time
-	inputs   int
 	uniques  []uniqueProbe
 	local    []bool  // by Reference: whether the rehearsal looks for the parent
 	params   [][]int // by row and column: the parameter that it takes as it is, or -1
@@ -53,7 +51,6 @@ type Slot struct {
 
 type uniqueProbe struct {
 	name    string
-	index   Unique
 	columns []int // those of its terms that are plain
 	spelt   bool  // all are, and equal values have the same bytes
 }
@@ -78,7 +75,6 @@ type Row struct {
 	Duplicate bool
 	Claims    []Claim
 	Parents   []Parent
-	Inputs    [][]byte // of its Firing
 	Returning [][]byte
 
 	nextUsed [][]byte // for each of the spaced columns, the next higher value that a stored row has
@@ -102,7 +98,7 @@ type Parent struct {
 
 // RehearseInsert writes the rehearsal.
 func (s *Statement) RehearseInsert(t *Table, paramOIDs []uint32, store Source) (*Insertion, error) {
-	w, in := newPolicedWriter(s, t, paramOIDs), s.tree.GetInsertStmt()
+	w, in := newWriter(s, t, paramOIDs), s.tree.GetInsertStmt()
 	if w.err != nil {
 		return nil, w.err
 	}
@@ -119,22 +115,13 @@ func (s *Statement) RehearseInsert(t *Table, paramOIDs []uint32, store Source) (
 	w.block(len(lists) > maxRows, "it has too many rows")
 	w.block(in.GetOverride() == pg.OverridingKind_OVERRIDING_USER_VALUE, "it overrides its own values")
 	w.block(!w.hasArbiter(in.GetOnConflictClause().GetInfer()), "its ON CONFLICT names no plain unique key")
-	w.called = newCode(w)
 	var rows []string
 	random := slices.Repeat([]bool{true}, len(t.Columns))
 	for n, list := range lists[:min(len(lists), maxRows)] {
 		rows = append(rows, "SELECT "+w.selectList(w.insertedRow(r, n, list.GetList().GetItems(), random)))
 	}
 	source, stamped := "("+strings.Join(rows, " UNION ALL ")+" OFFSET 0) cleave_given", t.image()
-	stamps, onlyStamps := w.findStamps(catalog.Insert, nil)
-	w.stamp(stamped, stamps, w.evaluateNow)
-	ts, carried := w.readTriggers(catalog.Insert, nil, store), ""
-	if from := w.letSet(ts, nil, r.withSomeIDs(), stamped); from != "" {
-		source, carried = source+from, ", cleave_set"
-		w.block(slices.ContainsFunc(slices.Concat(r.Slots, r.Cached), func(slot Slot) bool {
-			return slot.Column >= 0 && slices.Contains(ts.Touched, t.Columns[slot.Column].Number)
-		}), errTrigger)
-	}
+	w.stamp(stamped, w.stamps(catalog.Insert, nil), w.evaluateNow)
 	w.generate(stamped)
 	derived := ""
 	for i, c := range t.Columns {
@@ -143,21 +130,14 @@ func (s *Statement) RehearseInsert(t *Table, paramOIDs []uint32, store Source) (
 		}
 	}
 	if derived != "" {
-		source = fmt.Sprintf("(SELECT %s FROM %s OFFSET 0) cleave_stamped", w.selectList(stamped)+carried, source)
+		source = fmt.Sprintf("(SELECT %s FROM %s OFFSET 0) cleave_stamped", w.selectList(stamped), source)
 	}
 	uniques, parents := w.uniqueProbes(r, random), w.parentProbes(r, store.Has)
-	returning, allowed := w.returning(aliasOf(in.GetRelation())), w.policiesOfInsert(r)
-	var inputs []string
-	if derived += allowed; !onlyStamps || t.RowSecurity {
-		var needs string
-		needs, inputs = w.fireOnRow(r, ts, nil, nil, r.withSomeIDs())
-		allowed += " AND " + needs
-	}
+	returning := w.returning(aliasOf(in.GetRelation()))
 	dependent, shown := derived+strings.Join(parents, "")+w.checks(func(int) bool { return false }), strings.Join(returning, "")
 	for i := range r.Slots {
 		slot := &r.Slots[i]
-		slot.Hidden = slot.Column >= 0 && random[slot.Column] && !slices.Contains(ts.tested, slot.Column) &&
-			!strings.Contains(dependent, ColumnName(t.Columns[slot.Column].Number)) &&
+		slot.Hidden = slot.Column >= 0 && random[slot.Column] && !strings.Contains(dependent, ColumnName(t.Columns[slot.Column].Number)) &&
 			slices.Contains(integers, t.Columns[slot.Column].BaseOID) && t.Columns[slot.Column].Type == t.Columns[slot.Column].Base &&
 			!slices.ContainsFunc(s.Table.ForeignKeys, func(k *catalog.ForeignKey) bool { return slices.Contains(t.indexes(k.ChildColumns), slot.Column) })
 		if slot.Hidden && strings.Contains(shown, ColumnName(t.Columns[slot.Column].Number)) {
@@ -170,7 +150,7 @@ func (s *Statement) RehearseInsert(t *Table, paramOIDs []uint32, store Source) (
 	passes := w.checks(func(column int) bool {
 		return !slices.ContainsFunc(r.Slots, func(slot Slot) bool { return slot.Column == column && slot.Hidden })
 	})
-	fits := append([]string{mayWrite, t.opens("INSERT"), w.indexable(t.image()), allowed}, slices.Concat(w.unusedIDs(r), w.hiddenKeys(r))...)
+	fits := append([]string{mayWrite, t.opens("INSERT"), w.indexable(t.image())}, w.unusedIDs(r)...)
 	if s.Returns || in.GetOnConflictClause() != nil {
 		fits = append(fits, may("SELECT", t.Table))
 	}
@@ -179,24 +159,14 @@ func (s *Statement) RehearseInsert(t *Table, paramOIDs []uint32, store Source) (
 			fits = append(fits, mayDraw(slot.Sequence))
 		}
 	}
-	list := slices.Concat(w.values(), []string{strings.Join(slices.Compact(fits), " AND "), passes}, inputs, uniques, parents, w.spaces(r), returning)
-	r.Returns, w.query.SQL = len(returning), fmt.Sprintf("SELECT %s FROM %s", strings.Join(list, ", "), source+w.guardCalls(r))
+	list := slices.Concat(w.values(), []string{strings.Join(slices.Compact(fits), " AND "), passes}, uniques, parents, w.spaces(r), returning)
+	r.Returns, w.query.SQL = len(returning), fmt.Sprintf("SELECT %s FROM %s", strings.Join(list, ", "), source)
 	for _, item := range returning {
 		r.returned = append(r.returned, slices.Index(t.image(), strings.Trim(item, "()")))
 	}
 	r.Query, r.Width = w.query, len(list)
+	w.resolve(store)
 	return r, w.err
-}
-
-// withSomeIDs returns the new row, with a number in place of any id that is left to the batch.
-func (r *Insertion) withSomeIDs() image {
-	row := r.Table.image()
-	for _, slot := range r.Slots {
-		if slot.Column >= 0 && slices.Contains(integers, r.Table.Columns[slot.Column].BaseOID) {
-			row[slot.Column] = "coalesce(" + ColumnName(r.Table.Columns[slot.Column].Number) + ", '1')"
-		}
-	}
-	return row
 }
 
 // hasArbiter says whether the target of an ON CONFLICT clause is sure to name a unique index. Only the planner would object.
@@ -238,7 +208,8 @@ func (w *writer) givenValues(items []*pg.Node) []*pg.Node {
 // insertedRow returns the values of the statement's nth row. It clears fresh for each column that is not a new id.
 func (w *writer) insertedRow(r *Insertion, n int, items []*pg.Node, fresh []bool) image {
 	given := w.givenValues(items)
-	row := make(image, len(given))
+	row, draws := make(image, len(given)), 0
+	listed := slices.ContainsFunc(items, func(item *pg.Node) bool { return item.GetSetToDefault() != nil })
 	r.params = append(r.params, make([]int, len(given)))
 	for i, c := range w.table.Columns {
 		value := given[i]
@@ -252,16 +223,19 @@ func (w *writer) insertedRow(r *Insertion, n int, items []*pg.Node, fresh []bool
 			continue
 		}
 		_, function := analyze.SplitName(value.GetFuncCall().GetFuncname())
-		fresh[i] = fresh[i] && isFresh(value)
+		fresh[i] = fresh[i] && isFresh(value) && (function != "nextval" || w.table.isID(c) || !w.isKey(i))
 		w.draw = func(sequence *catalog.Relation) string {
 			w.block(len(analyze.Find[*pg.CaseExpr](value))+len(analyze.Find[*pg.CoalesceExpr](value)) > 0, "it may or may not draw an id")
 			w.block(c.Identity && given[i] != nil, "it draws its own id for an identity column")
+			if draws, listed = draws+1, listed || given[i] != nil; !slices.Contains(r.Spec.Sequences, sequence.Qualified) {
+				r.Spec.Sequences = append(r.Spec.Sequences, sequence.Qualified)
+			}
 			slot := Slot{Sequence: sequence, Row: n, Column: -1}
 			if function == "nextval" {
 				slot.Column = i
 			}
 			if sequence.Cached { // on one PostgreSQL, too, its ids follow no order
-				r.Draws, r.Cached, fresh[i] = append(r.Draws, sequence), append(r.Cached, slot), false
+				r.Cached, fresh[i] = append(r.Cached, slot), false
 				return w.nextValue(sequence, c.Identity)
 			}
 			return w.drawInto(r, slot, c.Identity)
@@ -272,6 +246,7 @@ func (w *writer) insertedRow(r *Insertion, n int, items []*pg.Node, fresh []bool
 		row[i] = c.assign(w.now(value, w.noColumns), c.Base)
 	}
 	w.draw = nil
+	w.block(draws > 1 && listed && w.RowCount() > 1, "its rows draw several ids, in another order than that of their columns")
 	return row
 }
 
@@ -288,9 +263,7 @@ func mayDraw(sequence *catalog.Relation) string {
 // drawInto adds a slot, and returns the expression of its value.
 func (w *writer) drawInto(r *Insertion, slot Slot, identity bool) string {
 	sequence := slot.Sequence
-	if r.Slots = append(r.Slots, slot); !slices.Contains(r.Spec.Sequences, sequence.Qualified) {
-		r.Spec.Sequences = append(r.Spec.Sequences, sequence.Qualified)
-	}
+	r.Slots = append(r.Slots, slot)
 	return fmt.Sprintf("CASE WHEN %s THEN %s ELSE %s END", w.need(Need{Kind: Draws}), w.nextValue(sequence, identity), w.need(Need{Kind: ID, Index: len(r.Slots) - 1}))
 }
 
@@ -306,7 +279,7 @@ func (w *writer) nextValue(sequence *catalog.Relation, identity bool) string {
 // uniqueProbes returns two columns for each unique index that the row could break: whether it does, and a hash of its key.
 func (w *writer) uniqueProbes(r *Insertion, fresh []bool) (list []string) {
 	for _, u := range w.table.Uniques {
-		probe := uniqueProbe{name: u.Name, index: u}
+		probe := uniqueProbe{name: u.Name}
 		var values, equal []string
 		applies := "true"
 		for n, term := range u.Terms {
@@ -328,10 +301,7 @@ func (w *writer) uniqueProbes(r *Insertion, fresh []bool) (list []string) {
 			applies, equal = applies+" AND "+w.stored(u.Predicate, w.columnsOf("")), append(equal, "("+u.Predicate+")")
 		}
 		probe.spelt = len(probe.columns) == len(u.Terms) && !u.NullsEqual && !slices.ContainsFunc(probe.columns, func(i int) bool { return family(w.table.Columns[i].BaseOID) == 0 })
-		if r.uniques = append(r.uniques, probe); w.table.RowSecurity { // see hiddenKeys
-			list = append(list, "false", fmt.Sprintf("CASE WHEN %s THEN true END", applies))
-			continue
-		}
+		r.uniques = append(r.uniques, probe)
 		list = append(list,
 			fmt.Sprintf("CASE WHEN %s THEN EXISTS (SELECT FROM %s WHERE %s OFFSET 0) END", applies, w.table.Table, strings.Join(equal, " AND ")),
 			fmt.Sprintf("CASE WHEN %s THEN pg_catalog.hash_record_extended(ROW(%s), 0) END", applies, strings.Join(values, ", ")))
@@ -342,23 +312,22 @@ func (w *writer) uniqueProbes(r *Insertion, fresh []bool) (list []string) {
 // idWindow is how many of a sequence's next values must be unused, if a row is to get one of them later.
 const idWindow = 1024
 
-// unusedIDs returns the conditions that no stored row has the id which a row draws, as one may if a sequence is behind its table.
+// unusedIDs returns the conditions that each id which is drawn later will fit its column, and that no stored row has any id. One may, if
+// a sequence is behind its table.
 func (w *writer) unusedIDs(r *Insertion) (terms []string) {
 	for _, slot := range r.Slots {
-		if slot.Column < 0 {
+		if slot.Column < 0 || !slices.Contains(integers, w.table.Columns[slot.Column].BaseOID) {
 			continue
 		}
-		c := w.table.Columns[slot.Column]
-		if !w.table.isID(c) {
-			continue
+		c, unused := w.table.Columns[slot.Column], "true"
+		if w.table.isID(c) {
+			unused = fmt.Sprintf("(SELECT %[1]s FROM %[2]s WHERE %[1]s BETWEEN cleave_first AND coalesce(%[3]s, cleave_first + %[4]d) ORDER BY 1 LIMIT 1) IS NULL",
+				c.Quoted, w.table.Table, ColumnName(c.Number), idWindow)
 		}
-		term := fmt.Sprintf(`(SELECT cleave_first IS NOT NULL AND
-			(SELECT %[1]s FROM %[2]s WHERE %[1]s BETWEEN cleave_first AND coalesce(%[3]s, cleave_first + %[4]d) ORDER BY 1 LIMIT 1) IS NULL
-			FROM (SELECT coalesce(%[3]s, (SELECT cleave.last_drawn(%[5]s, %[6]s::pg_catalog.regclass)) + 1) AS cleave_first OFFSET 0) cleave_next)`,
-			c.Quoted, w.table.Table, ColumnName(c.Number), idWindow, w.need(Need{Kind: Token}), literal.Text(slot.Sequence.Qualified))
-		if w.table.RowSecurity {
-			term = w.unusedBehindPolicies(slot)
-		}
+		highest := int64(math.MaxInt64) >> (64 - 16<<slices.Index(integers, c.BaseOID))
+		term := fmt.Sprintf(`(SELECT (%[1]s IS NOT NULL OR cleave_first < %[2]d) AND %[3]s
+			FROM (SELECT coalesce(%[1]s, (SELECT cleave.next_id(%[4]s, %[5]s::pg_catalog.regclass, %[6]d))) AS cleave_first OFFSET 0) cleave_next)`,
+			ColumnName(c.Number), highest-idWindow, unused, w.need(Need{Kind: Token}), literal.Text(slot.Sequence.Qualified), idWindow)
 		if !slices.Contains(terms, term) {
 			terms = append(terms, term)
 		}
@@ -366,15 +335,16 @@ func (w *writer) unusedIDs(r *Insertion) (terms []string) {
 	return terms
 }
 
+// isID says whether a column of whole numbers leads a unique index, which can thus tell that none of a range is in use.
 func (t *Table) isID(c *Column) bool {
 	return slices.Contains(integers, c.BaseOID) &&
-		slices.ContainsFunc(t.Uniques, func(u Unique) bool { return u.Predicate == "" && slices.Equal(u.Terms, []string{c.Quoted}) })
+		slices.ContainsFunc(t.Uniques, func(u Unique) bool { return u.Predicate == "" && u.Terms[0] == c.Quoted })
 }
 
 // spaces returns a Row's nextUsed, if it has been given its ids.
 func (w *writer) spaces(r *Insertion) (list []string) {
 	for i, c := range w.table.Columns {
-		if w.table.isID(c) && !w.table.RowSecurity && slices.ContainsFunc(r.Slots, func(slot Slot) bool { return slot.shown && slot.Column == i }) {
+		if w.table.isID(c) && slices.ContainsFunc(r.Slots, func(slot Slot) bool { return slot.shown && slot.Column == i }) {
 			r.spaced = append(r.spaced, i)
 			list = append(list, fmt.Sprintf("CASE WHEN NOT %[1]s THEN (SELECT %[2]s FROM %[3]s WHERE %[2]s > %[4]s ORDER BY 1 LIMIT 1) END",
 				w.need(Need{Kind: Draws}), c.Quoted, w.table.Table, ColumnName(c.Number)))
@@ -391,14 +361,14 @@ func (w *writer) parentProbes(r *Insertion, together func(*catalog.Relation) boo
 		for i, at := range w.table.indexes(key.ChildColumns) {
 			c, parent := w.table.Columns[at], key.ParentColumns[i]
 			alike := baseOID(key.ChildColumns[i]) == baseOID(parent) || family(c.BaseOID) != 0 && family(c.BaseOID) == family(baseOID(parent))
-			w.block(!alike || !c.hasKeyText() || c.Collation != "" || parent.Collation != "", "a foreign key is not of numbers, uuids, texts, dates or enums")
+			w.block(!alike || !c.hasKeyText() || c.hasOwnCollation() || parent.Collation != "", "a foreign key is not of numbers, uuids, texts, dates or enums")
 			ref.ParentColumns, ref.Types = append(ref.ParentColumns, parent.Quoted), append(ref.Types, c.Base)
 			equal = append(equal, parent.Quoted+" = "+ColumnName(c.Number))
 		}
 		w.block(key.MatchFull && len(equal) > 1, "a foreign key is MATCH FULL")
 		w.block(key.Parent.Kind == catalog.Table && key.Parent.Children != nil, "a parent has heirs")
 		r.Spec.References, r.local = append(r.Spec.References, ref), append(r.local, together(key.Parent))
-		if together(key.Parent) && key.Parent.RowSecurity { // it must be the transaction's own. In another store, no policy applies to the key's functions.
+		if together(key.Parent) && slices.Contains(w.table.ClosedParents, ref.Parent) { // it must be the transaction's own
 			list = append(list, "false", "false")
 		} else if together(key.Parent) {
 			list = append(list, fmt.Sprintf("EXISTS (SELECT FROM %s WHERE %s OFFSET 0)", ref.Parent, strings.Join(equal, " AND ")),
@@ -414,7 +384,6 @@ func (r *Insertion) Read(result wire.Result) []Row {
 	for n, fields := range result.Rows {
 		row, width := &rows[n], len(r.Table.Columns)
 		row.Values, row.Allowed, row.Passes, fields = fields[:width:width], IsTrue(fields[width]), IsTrue(fields[width+1]), fields[width+2:]
-		row.Inputs, fields = fields[:r.inputs], fields[r.inputs:]
 		for _, u := range r.uniques {
 			if row.Duplicate = row.Duplicate || IsTrue(fields[0]); fields[1] != nil {
 				row.Claims = append(row.Claims, u.claim(row.Values, fields[1]))
@@ -486,9 +455,9 @@ func (t *Table) StoredIndex(column int) int {
 	return len(slices.DeleteFunc(slices.Clone(t.Columns[:column]), func(c *Column) bool { return c.Generated }))
 }
 
-// Covers says whether a claim's columns include all of a foreign key's.
+// Covers says whether a claim's columns include all of a foreign key's, so that no row can have it without that parent.
 func (t *Table) Covers(c Claim, key *catalog.ForeignKey) bool {
-	return !slices.ContainsFunc(t.indexes(key.ChildColumns), func(column int) bool { return !slices.Contains(c.Columns, column) })
+	return key.Validated && !slices.ContainsFunc(t.indexes(key.ChildColumns), func(column int) bool { return !slices.Contains(c.Columns, column) })
 }
 
 // Stored returns a row without its generated columns, as Spec.Columns lists it.

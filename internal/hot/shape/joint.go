@@ -21,19 +21,17 @@ const Seats = 16
 //
 // Their parameters are the rows of a VALUES list, so each is read as it would be alone. The list has one length, for the sake of one plan.
 type Joint struct {
-	Calls bool // it runs the application's functions
-
 	sql   string
 	oids  []uint32
 	token int // the parameter that all have in common, or -1
 }
 
 // Joint returns nil if a table has partitions, which the planner would no longer rule out.
-func (q *Query) Joint(table *catalog.Relation, calls bool) *Joint {
+func (q *Query) Joint(table *catalog.Relation) *Joint {
 	if table.Children != nil || slices.ContainsFunc(table.ForeignKeys, func(k *catalog.ForeignKey) bool { return k.Parent.Children != nil }) {
 		return nil
 	}
-	j := &Joint{Calls: calls, oids: []uint32{pgtype.Int8OID, pgtype.TextOID}, token: -1}
+	j := &Joint{oids: []uint32{pgtype.Int8OID, pgtype.TextOID}, token: -1}
 	if at := slices.Index(q.Needs, Need{Kind: Token}); at >= 0 {
 		j.token = len(q.oids) - len(q.Needs) + at
 	}

@@ -19,14 +19,11 @@ import (
 // key, or refer to it. So a statement that is confined to that key needs no table: it is evaluated over the rows
 // themselves, which travel as parameters.
 
-// Amendment is the rehearsal of an update of one such row. It returns the new row, whether that fits, the inputs of any Firing and the
+// Amendment is the rehearsal of an update of one such row. It returns the new row, whether that fits, and the
 // RETURNING list; or nothing, if the condition is false.
-//
-// The row is then inserted as it has become, unless triggers or policies must see both statements. For those it has a Firing, and its Spec
-// has the columns that it sets and then those of the key.
 type Amendment struct {
-	Insertion
-	Sent []int // the places of the Spec's columns
+	Query
+	Returns int
 }
 
 // Picks says whether one execution of an update is of this row, and of no other.
@@ -45,52 +42,26 @@ func (s *Statement) Picks(q *wire.Query, t *Table, row [][]byte) bool {
 
 // RehearseAmendment writes the rehearsal. Its Own needs are the row's values.
 func (s *Statement) RehearseAmendment(t *Table, paramOIDs []uint32, source Source) (*Amendment, error) {
-	w, u := newPolicedWriter(s, t, paramOIDs), s.tree.GetUpdateStmt()
+	w, u := newWriter(s, t, paramOIDs), s.tree.GetUpdateStmt()
 	w.block(u.GetFromClause() != nil, "it reads another table")
+	w.block(slices.ContainsFunc(t.Columns, (*Column).hasOwnCollation), errType) // its checks would take a new value's for an explicit one
 	if w.err != nil {
 		return nil, w.err
 	}
-	a, alias := &Amendment{Insertion: Insertion{Table: t, Spec: &Spec{Target: t.Target}, Visible: true}}, aliasOf(u.GetRelation())
-	var ts *triggers
-	from := ""
-	row, passes, keeps := w.updated(w.columnsOf(alias), w.evaluateNow, func(row image, set []int) {
-		ts = w.readTriggers(catalog.Update, set, source)
-		from = w.letSet(ts, t.image(), row, row)
-	})
-	returning, condition := w.returning(alias), w.now(u.GetWhereClause(), w.columnsOf(alias))
-	w.called = newCode(w) // not sooner, since those expressions are evaluated several times
-	fits := []string{passes, keeps, t.publishedAlike(), may("UPDATE", t.Table), may("SELECT", t.Table), w.policies(toFind, toSee), w.of(w.policies(toUpdate, toSee), row)}
-	var inputs []string
-	// Whichever columns it sets, since one amendment that runs needs all later ones to.
-	if _, onlyStamps := w.findStamps(catalog.Update, t.indexes(s.Table.Columns)); t.RowSecurity || t.Published || !onlyStamps || !w.stampsAlike(row) {
-		for _, item := range u.GetTargetList() {
-			a.Sent = append(a.Sent, max(t.index(item.GetResTarget().GetName()), 0))
-		}
-		var needs string
-		needs, inputs = w.fireOnRow(&a.Insertion, ts, a.Sent, t.image(), row)
-		fits, a.Sent = append(fits, needs), append(a.Sent, t.indexes(RowKey(s.Table))...)
-		for _, i := range a.Sent {
-			a.Spec.Columns = append(a.Spec.Columns, t.Columns[i].Quoted)
-		}
-	}
-	guard := w.guardCalls(&a.Insertion)
-	w.block(a.Draws != nil, errRowSecurity)
-	list := slices.Concat(w.values(), []string{"cleave_fits"}, inputs, returning)
-	w.query.SQL = fmt.Sprintf("SELECT %s FROM (SELECT %s, %s AS cleave_fits FROM (SELECT %s) cleave_old%s WHERE %s OFFSET 0) cleave_new%s",
-		strings.Join(list, ", "), w.selectList(row), strings.Join(fits, " AND "), w.selectList(w.ownRow(t, 0)), from, condition, guard)
-	a.Query, a.Width, a.Returns = w.query, len(list), len(returning)
-	return a, w.err
-}
-
-// stampsAlike says whether an insert of an amended row would store that as it is, and do nothing else.
-func (w *writer) stampsAlike(row image) bool {
-	old, stamped := w.table.image(), w.table.image()
-	columns, only := w.findStamps(catalog.Insert, nil)
-	w.stamp(stamped, columns, w.evaluateNow)
+	alias := aliasOf(u.GetRelation())
+	row, passes, keeps := w.updated(w.columnsOf(alias), w.evaluateNow)
+	w.block(w.fired != nil, errTrigger)
+	old, stamped := t.image(), t.image() // if the insert must run after all, its stamps fire on the amended row
+	w.stamp(stamped, w.stamps(catalog.Insert, nil), w.evaluateNow)
 	for i := range stamped {
-		only = only && (stamped[i] == old[i] || row[i] == old[i] || row[i] == stamped[i])
+		w.block(stamped[i] != old[i] && row[i] != old[i] && row[i] != stamped[i], errTrigger)
 	}
-	return only
+	returning := w.returning(alias)
+	w.query.SQL = fmt.Sprintf("SELECT %s FROM (SELECT %s, %s AND %s AND %s AS cleave_fits FROM (SELECT %s) cleave_old WHERE %s OFFSET 0) cleave_new",
+		strings.Join(slices.Concat(w.values(), []string{"cleave_fits"}, returning), ", "), w.selectList(row), passes+" AND "+keeps,
+		may("UPDATE", t.Table), may("SELECT", t.Table), w.selectList(w.ownRow(t, 0)), w.now(u.GetWhereClause(), w.columnsOf(alias)))
+	w.resolve(source)
+	return &Amendment{w.query, len(returning)}, w.err
 }
 
 // ownRow returns a row whose values are the Own needs from first on.
@@ -286,7 +257,7 @@ const Stored = -1
 
 // Rehearse writes the query over so many rows of each table. Its Own needs are all their values, one row after another.
 // It fails unless the role may read the tables.
-func (r *Reading) Rehearse(tables []*Table, counts []int, paramOIDs []uint32) (*Query, error) {
+func (r *Reading) Rehearse(tables []*Table, counts []int, paramOIDs []uint32, source Source) (*Query, error) {
 	w, tree := newWriter(r.Statement, nil, paramOIDs), proto.CloneOf(r.tree)
 	if reads, _ := txtime.Replace(proto.CloneOf(tree), "$1"); reads {
 		_, err := txtime.Replace(tree, w.need(Need{Kind: Time}))
@@ -295,7 +266,9 @@ func (r *Reading) Rehearse(tables []*Table, counts []int, paramOIDs []uint32) (*
 	for _, call := range analyze.Find[*pg.FuncCall](tree) {
 		w.block(w.call(call) != "", errUnknownCode)
 	}
-	w.checkOperatorsAndCasts(tree)
+	for _, cast := range analyze.Find[*pg.TypeCast](tree) {
+		w.checkCast(cast)
+	}
 	for _, ref := range analyze.Find[*pg.ColumnRef](tree) { // a whole row would be of another type, and f in t.f could be a function
 		_, name := analyze.SplitName(ref.GetFields())
 		w.block(name != "" && !slices.ContainsFunc(tables, func(t *Table) bool { return t.index(name) >= 0 }), "it uses a whole row or a system column")
@@ -307,7 +280,6 @@ func (r *Reading) Rehearse(tables []*Table, counts []int, paramOIDs []uint32) (*
 			return nil
 		}
 		t, count := tables[next], counts[next]
-		w.block(t.RowSecurity && count <= 0, errRowSecurity)
 		if w.block(t.Obstacle != "", t.Obstacle); count == Stored {
 			next++
 			return n
@@ -329,6 +301,7 @@ func (r *Reading) Rehearse(tables []*Table, counts []int, paramOIDs []uint32) (*
 		w.query.SQL = sql
 		w.note(err)
 	}
+	w.resolve(source)
 	return &w.query, w.err
 }
 

@@ -19,7 +19,6 @@ type Spec struct {
 	Columns    []string    // of an insert: those that its rows have, quoted
 	References []Reference // of an insert
 	Sequences  []string    // that an insert draws from
-	OnInsert   *Firing     // of an insert or an Amendment; nil if its rows can be copied
 	Update     *Change
 }
 
@@ -57,13 +56,10 @@ type Change struct {
 // Firing returns nil unless a batch must fire the statement's triggers.
 func (s *Spec) Firing() *Firing {
 	if s.Update == nil {
-		return s.OnInsert
+		return nil
 	}
 	return s.Update.Firing
 }
-
-// Policed is as in Firing.
-func (s *Spec) Policed() bool { return s.Firing() != nil && s.Firing().Policed }
 
 // Targets returns the tables that the statement writes.
 func (s *Spec) Targets() []Target {

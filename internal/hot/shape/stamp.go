@@ -17,7 +17,7 @@ import (
 // The rehearsal makes those assignments, so that a client can be shown an insert's, and a batch can sum its updates. See journal/triggers.md.
 
 const (
-	errTrigger Obstacle = "a trigger gives a new row a value that another run or role would not"
+	errTrigger Obstacle = "a trigger does more than stamp its row with now()"
 	errType    Obstacle = "a value is of a type that cannot be carried"
 )
 
@@ -40,41 +40,36 @@ func (w *writer) firedBy(event catalog.Event, set []int) iter.Seq2[Trigger, *pg.
 	}
 }
 
-// findStamps returns the columns that an event stamps, and whether it fires no other trigger. There are none if another comes before the row is stored.
-func (w *writer) findStamps(event catalog.Event, set []int) (columns []int, only bool) {
-	only = true
-	for trigger, def := range w.firedBy(event, set) {
-		stamped := w.stampOf(event, trigger, def)
-		if stamped == nil && def.GetTiming() == before {
-			return nil, false
-		}
-		columns, only = append(columns, stamped...), only && stamped != nil
-	}
-	return columns, only
+// stamps returns the columns that an event stamps. Any other trigger is an obstacle.
+func (w *writer) stamps(event catalog.Event, set []int) []int {
+	columns, only := w.findStamps(event, set)
+	w.block(!only, errTrigger)
+	return columns
 }
 
-const before = 2 // a trigger's timing
-
-// stampOf returns the columns that a trigger stamps, or nil if it is no stamp.
-func (w *writer) stampOf(event catalog.Event, trigger Trigger, def *pg.CreateTrigStmt) (columns []int) {
-	var names []string
-	rounds := trigger.Language == "plpgsql"
-	if rounds {
-		names = readStamp(trigger.Source)
-	} else if trigger.Language == "c" && trigger.Source == "moddatetime" && len(def.GetArgs()) == 1 && event == catalog.Update {
-		names = []string{def.GetArgs()[0].GetString_().GetSval()}
-	}
-	if def.GetTiming() != before || !def.GetRow() || def.GetWhenClause() != nil || event == catalog.Update && def.GetColumns() != nil {
-		return nil
-	}
-	for _, name := range names {
-		i := w.table.index(name)
-		if i < 0 || !w.table.Columns[i].takesTime(rounds) {
-			return nil
+// findStamps returns no columns unless the event fires only stamps.
+func (w *writer) findStamps(event catalog.Event, set []int) (columns []int, only bool) {
+	for trigger, def := range w.firedBy(event, set) {
+		var names []string
+		rounds := trigger.Language == "plpgsql"
+		if rounds {
+			names = readStamp(trigger.Source)
+		} else if trigger.Language == "c" && trigger.Source == "moddatetime" && len(def.GetArgs()) == 1 && event == catalog.Update {
+			names = []string{def.GetArgs()[0].GetString_().GetSval()}
 		}
-		columns = append(columns, i)
+		const before = 2
+		if names == nil || def.GetTiming() != before || !def.GetRow() || def.GetWhenClause() != nil || event == catalog.Update && def.GetColumns() != nil {
+			return nil, false
+		}
+		for _, name := range names {
+			i := w.table.index(name)
+			if i < 0 || !w.table.Columns[i].takesTime(rounds) {
+				return nil, false
+			}
+			columns = append(columns, i)
+		}
 	}
-	return columns
+	return columns, true
 }
 
 // takesTime says whether a cast of the time gives the value that a stamp stores. Rounds says that the stamp heeds the column's precision.

@@ -16,7 +16,6 @@ import (
 
 	pg "github.com/pganalyze/pg_query_go/v6"
 
-	"cleave/internal/pg/literal"
 	"cleave/internal/pg/sqlstate"
 	"cleave/internal/sql/analyze"
 	"cleave/internal/sql/catalog"
@@ -33,22 +32,22 @@ func (o Obstacle) Error() string { return string(o) }
 // Table is a table as one store defines it.
 type Table struct {
 	Target
-	Present     Target // whose digest leaves out any columns that are added later
-	Relation    *catalog.Relation
-	Obstacle    Obstacle
-	Files       string      // that hold its rows. TRUNCATE and VACUUM FULL change them, and no catalog tells of that.
-	Stale       atomic.Bool // a rehearsal has found other files
-	Columns     []*Column
-	Checks      []string
-	Uniques     []Unique
-	Indexes     []Index
-	Triggers    []Trigger
-	Published   bool // a feed expects an event for each update, so none may be summed with another or folded into an insert
-	RowSecurity bool
-	Policies    []Policy
+	Present  Target // whose digest leaves out any columns that are added later
+	Relation *catalog.Relation
+	Obstacle Obstacle
+	Files    string      // that hold its rows. TRUNCATE and VACUUM FULL change them, and no catalog tells of that.
+	Stale    atomic.Bool // a rehearsal has found other files
+	Columns  []*Column
+	Checks   []string
+	Unproven bool // a stored row may break one of those
+	Uniques  []Unique
+	Indexes  []Index
+	Triggers []Trigger
 
 	// PlainParents are the tables that it refers to and that run none of the application's code.
 	PlainParents []string
+	// ClosedParents are those that no client may look into for a key's sake: a query of one could run its owner's code, or meet a policy.
+	ClosedParents []string
 }
 
 // Column is a column of a Table.
@@ -60,8 +59,8 @@ type Column struct {
 	BaseOID      uint32
 	Typmod       int
 	Category     string
-	Portable     bool // its binary form means the same in every store, and an explicit cast can stand for an assignment
-	Collation    string
+	Portable     bool   // its binary form means the same in every store, and an explicit cast can stand for an assignment
+	Collation    string // empty if its type has none
 	NotNull      bool
 	Generated    bool
 	Identity     bool
@@ -117,14 +116,8 @@ func (t *Table) hasRowKey() bool {
 	})
 }
 
-// IsOutdated says whether a rehearsal has failed because its table has other files than its definition.
+// IsOutdated says whether a rehearsal has failed because its table has other files than its definition, or has got a feed.
 func IsOutdated(err error) bool { return sqlstate.Of(err) == "CL031" }
-
-// publishedAlike returns a condition that fails in that way unless Published is still right. It costs only its planning.
-func (t *Table) publishedAlike() string {
-	return fmt.Sprintf("CASE WHEN cleave.planned_as_published(%[1]s::pg_catalog.regclass) IS %[2]t THEN true ELSE cleave.open_table(%[1]s::pg_catalog.regclass, '') END",
-		literal.Text(t.Table), t.Published)
-}
 
 // index returns a column's place, or -1.
 func (t *Table) index(name string) int {
@@ -153,7 +146,6 @@ func RowKey(rel *catalog.Relation) []*catalog.Column {
 func (t *Table) Keys() (*Probe, error) {
 	w, change := &writer{}, &Change{}
 	w.block(t.Obstacle != "", t.Obstacle)
-	w.block(t.RowSecurity, errRowSecurity)
 	for _, i := range t.indexes(RowKey(t.Relation)) {
 		if w.err == nil {
 			change.Key = append(change.Key, field(t.Columns[i]))
@@ -161,6 +153,10 @@ func (t *Table) Keys() (*Probe, error) {
 		}
 	}
 	return &Probe{Query: Query{SQL: "SELECT " + may("UPDATE", t.Table) + " AND " + may("SELECT", t.Table)}, Table: t, Spec: &Spec{Target: t.Target, Update: change}}, w.err
+}
+
+func (c *Column) hasOwnCollation() bool {
+	return c.Collation != "" && c.Collation != `pg_catalog."default"`
 }
 
 // assign returns a value as an assignment to the column would store it.

@@ -28,12 +28,8 @@ type Probe struct {
 	Sets  []int // the numbers of the columns that it changes
 	Reads []int // and of those that its condition and checks read
 	Triggered
-	Calling
 
-	picks     int // how many rows the key must find; 0 if the text does not tell
-	timed     []int
-	onlyTimed bool
-	guard     string // see guardCalls
+	picks int // how many rows the key must find; 0 if the text does not tell
 }
 
 // Step is one row of an update, as its rehearsal found it.
@@ -59,17 +55,18 @@ type splitter struct {
 	*writer
 	inputs  []string
 	targets []*Column // by input: the column that takes it whole, or nil
-	quoted  bool      // the change has a string constant
-	textual bool      // it works out a text from the row
+	changes []string  // the expressions that read the row
 	read    []*Column // by the change's operators
 }
 
 // RehearseUpdate writes the rehearsal.
 func (s *Statement) RehearseUpdate(t *Table, paramOIDs []uint32, source Source) (*Probe, error) {
-	w, u := &splitter{writer: newPolicedWriter(s, t, paramOIDs)}, s.tree.GetUpdateStmt()
+	w, u := &splitter{writer: newWriter(s, t, paramOIDs)}, s.tree.GetUpdateStmt()
 	if w.err != nil {
 		return nil, w.err
 	}
+	// PostgreSQL checks such a key at the second update of a row in one transaction.
+	w.block(slices.ContainsFunc(s.Table.ForeignKeys, func(k *catalog.ForeignKey) bool { return !k.Validated }), "its table has a foreign key that is not valid")
 	w.repeats = true
 	from, resolve := w.sources(u)
 	guard := []string{"true"}
@@ -78,7 +75,7 @@ func (s *Statement) RehearseUpdate(t *Table, paramOIDs []uint32, source Source) 
 			guard = append(guard, w.split(term, resolve, nil))
 		}
 	}
-	row, passes, keeps := w.updated(resolve, w.split, func(image, []int) {})
+	row, passes, keeps := w.updated(resolve, w.split)
 	passes = "(" + passes + " AND " + keeps + ")"
 	change := &Change{Guard: "(" + strings.Join(guard, " AND ") + ")", Passes: passes, Sets: map[int]string{}}
 	p := &Probe{Table: t, Spec: &Spec{Target: t.Target, Update: change}, picks: len(s.picks)}
@@ -86,8 +83,7 @@ func (s *Statement) RehearseUpdate(t *Table, paramOIDs []uint32, source Source) 
 		p.Spec.Target = t.Present
 	}
 	sums := w.describeImage(p, row, w.returned(resolve))
-	allowed := mayWrite + " AND " + t.opens("UPDATE") + " AND " + may("SELECT", t.Table) + " AND " + t.publishedAlike()
-	w.block(w.fired != nil && s.Table.Kind == catalog.PartitionedTable, "its table has partitions, and its updates are published or policed") // a step goes by ctid
+	allowed := mayWrite + " AND " + t.opens("UPDATE") + " AND " + may("SELECT", t.Table)
 	if w.fired != nil && w.err == nil {
 		allowed = w.fire(p, w.fired, source, allowed)
 	}
@@ -101,7 +97,7 @@ func (s *Statement) RehearseUpdate(t *Table, paramOIDs []uint32, source Source) 
 		inner = append(inner, fmt.Sprintf("%s.%s AS %s", alias, c.Quoted, ColumnName(c.Number)))
 	}
 	inner = slices.DeleteFunc(inner, func(item string) bool {
-		return !strings.Contains(allowed, item[strings.LastIndexByte(item, ' ')+1:]) && !slices.ContainsFunc(slices.Concat(change.Key, change.Image), func(f Field) bool { return strings.HasSuffix(item, " "+ColumnName(f.Number)) })
+		return !slices.ContainsFunc(slices.Concat(change.Key, change.Image), func(f Field) bool { return strings.HasSuffix(item, " "+ColumnName(f.Number)) })
 	})
 	inner = append(inner, takenSQL(alias))
 	for i, input := range w.inputs {
@@ -121,17 +117,15 @@ func (s *Statement) RehearseUpdate(t *Table, paramOIDs []uint32, source Source) 
 		FROM (SELECT %s FROM %s WHERE %s LIMIT %d) cleave_row`,
 		strings.Join(keys, ", "), change.Guard, allowed, passes,
 		w.of(holds, row), w.of(holds, w.afterRivals(row, 1)), keeps, CountColumns(literal.Text(t.Table)), w.of(holds, w.afterRivals(row, ampleAt)), tail.String(), strings.Join(inner, ", "), from, strings.Join(keyTerms, " AND "), maxRows+1)
-	w.query.SQL += p.guard
-	if p.Query = w.query; w.err != nil {
+	statement, rehearsal := w.resolve(source)
+	if w.block(!statement.Bare || !rehearsal.Bare, errNotPlain); w.err != nil {
 		return nil, w.err
 	}
-	types, err := source.Describe(p.SQL, p.oids)
-	if err != nil {
-		return nil, err
-	}
-	w.findTimed(p)
+	p.Query = w.query
+	types := rehearsal.Results
 	w.describeInputs(change, types[len(change.Key):])
 	w.describeSums(change, row, sums, types[len(types)-len(sums):])
+	w.resolveChanges(change, source)
 	return p, w.err
 }
 
@@ -197,8 +191,8 @@ func (w *splitter) sources(u *pg.UpdateStmt) (from string, resolve columns) {
 }
 
 // updated returns the image that an update and its triggers make of a row, and the conditions that this passes its checks
-// and that it keeps its keys and fits its indexes. React may set more columns.
-func (w *writer) updated(resolve columns, evaluate func(*pg.Node, columns, *Column) string, react func(row image, set []int)) (row image, passes, keeps string) {
+// and that it keeps its keys and fits its indexes.
+func (w *writer) updated(resolve columns, evaluate func(*pg.Node, columns, *Column) string) (row image, passes, keeps string) {
 	row = w.table.image()
 	var set []int
 	for _, item := range w.tree.GetUpdateStmt().GetTargetList() {
@@ -213,11 +207,7 @@ func (w *writer) updated(resolve columns, evaluate func(*pg.Node, columns, *Colu
 		}
 		row[i], set = evaluate(value, resolve, c), append(set, i)
 	}
-	react(row, set)
 	stamped, only := w.findStamps(catalog.Update, set)
-	if only = only && !w.table.RowSecurity && !w.table.Published; !only && w.repeats { // a hot row's stamps then fire with its other triggers
-		stamped = nil
-	}
 	if w.stamp(row, stamped, evaluate); !only {
 		w.fired = set
 	}
@@ -281,10 +271,7 @@ func (w *splitter) split(n *pg.Node, resolve columns, target *Column) string {
 	analyze.Replace(n, func(n *pg.Node) *pg.Node {
 		plain := true
 		switch m := analyze.Unwrap(n).(type) {
-		case nil, *pg.List, *pg.String, *pg.CaseWhen:
-			return nil
-		case *pg.A_Const:
-			w.quoted = w.quoted || m.GetSval() != nil
+		case nil, *pg.List, *pg.String, *pg.CaseWhen, *pg.A_Const:
 			return nil
 		case *pg.A_Expr:
 			_, name := analyze.SplitName(m.GetName())
@@ -314,14 +301,27 @@ func (w *splitter) split(n *pg.Node, resolve columns, target *Column) string {
 		}
 		return nil
 	})
-	if target == nil {
-		return w.print(n)
+	text := w.print(n)
+	if target != nil {
+		w.read, text = append(w.read, target), target.assign(text, target.Base)
 	}
-	w.read = append(w.read, target)
-	w.textual = w.textual || target.Category == "S"
-	// A number or a time that is cast to text follows the session's settings.
-	w.block(target.Category == "S" && n.GetCaseExpr() == nil && n.GetCoalesceExpr() == nil, errNotPlain)
-	return target.assign(w.print(n), target.Base)
+	w.changes = append(w.changes, text)
+	return text
+}
+
+// resolveChanges makes sure that what the batch evaluates gives the same result under anyone's login and settings.
+func (w *splitter) resolveChanges(change *Change, source Source) {
+	var operands []string
+	for _, c := range w.table.Columns {
+		if slices.Contains(w.read, c) {
+			operands = append(operands, "NULL::"+c.Base+" AS "+ColumnName(c.Number))
+		}
+	}
+	for i, f := range change.Inputs {
+		operands = append(operands, "NULL::"+f.Type+" AS "+InputName(i))
+	}
+	sql := fmt.Sprintf("SELECT %s FROM (SELECT %s) cleave_row", strings.Join(w.changes, ", "), strings.Join(operands, ", "))
+	w.block(!w.describe(source, sql, nil).Fixed, errNotPlain)
 }
 
 const errNotPlain Obstacle = "it does more with its row than arithmetic and comparisons"
@@ -348,7 +348,7 @@ func (w *splitter) describeImage(p *Probe, row image, returned []string) (sums [
 	}
 	read := change.Guard + change.Passes + strings.Join(slices.AppendSeq(slices.Clip(returned), maps.Values(change.Sets)), "")
 	for _, check := range w.table.Checks {
-		if check = w.stored(check, w.columnsOf("")); w.of(check, row) == check { // an earlier update has passed it
+		if check = w.stored(check, w.columnsOf("")); w.of(check, row) == check && !w.table.Unproven { // the stored row and any earlier update have passed it
 			read = strings.Replace(read, check, "", 1)
 		}
 	}
@@ -357,7 +357,7 @@ func (w *splitter) describeImage(p *Probe, row image, returned []string) (sums [
 			p.Reads = append(p.Reads, c.Number)
 		}
 		if strings.Contains(used, old[i]) {
-			w.block(c.Collation != "", errType)
+			w.block(c.hasOwnCollation(), errType)
 			change.Image = append(change.Image, field(c))
 		}
 	}
@@ -428,14 +428,8 @@ var operandTypes = map[uint32]string{
 	pgtype.UUIDOID: "uuid", pgtype.DateOID: "date", pgtype.TimestampOID: "timestamp", pgtype.TimestamptzOID: "timestamptz",
 }
 
-// holdsPlainItems says whether an array's constants are read alike under all settings.
-func (c *Column) holdsPlainItems() bool {
-	return slices.Contains([]uint32{pgtype.TextArrayOID, pgtype.VarcharArrayOID, pgtype.Int2ArrayOID, pgtype.Int4ArrayOID, pgtype.Int8ArrayOID}, c.BaseOID)
-}
-
-// describeInputs fills in the inputs' types, and looks for operators whose result follows the session's time zone.
+// describeInputs fills in the inputs' types.
 func (w *splitter) describeInputs(change *Change, types []uint32) {
-	var operands []uint32
 	for i, target := range w.targets {
 		enum := slices.IndexFunc(w.Table.Columns, func(c *catalog.Column) bool { return c.Category == "E" && baseOID(c) == types[i] })
 		f := Field{Type: operandTypes[types[i]], Carrier: types[i]}
@@ -444,25 +438,17 @@ func (w *splitter) describeInputs(change *Change, types []uint32) {
 			f = field(target)
 		case enum >= 0:
 			f = field(w.table.Columns[enum])
-		default:
-			operands = append(operands, types[i])
 		}
 		w.block(f.Type == "" || f.Carrier == 0, errType)
 		change.Inputs = append(change.Inputs, f)
 	}
 	for _, c := range w.read {
-		if c.Category != "E" && c.Category != "A" {
-			w.block(operandTypes[c.BaseOID] == "", errNotPlain)
-			operands = append(operands, c.BaseOID)
-		}
+		w.block(c.Category != "E" && c.Category != "A" && operandTypes[c.BaseOID] == "", errNotPlain)
 	}
-	// PostgreSQL may cast one operand to another's type, to text or to an array's element, and reads a constant as any of those.
-	hasArray := slices.ContainsFunc(w.read, func(c *Column) bool { return c.Category == "A" })
-	hasFloat := slices.Contains(operands, pgtype.Float4OID) || slices.Contains(operands, pgtype.Float8OID)
-	operands = slices.DeleteFunc(operands, func(oid uint32) bool { return !slices.Contains(timeTypes, oid) })
-	w.block(len(slices.Compact(operands)) > 1 || len(operands) > 0 && (w.quoted || w.textual || hasArray), errNotPlain)
-	w.block(w.textual && (hasFloat || hasArray) || w.quoted && slices.ContainsFunc(w.read, func(c *Column) bool { return c.Category == "A" && !c.holdsPlainItems() }), errNotPlain)
 }
+
+// CountsKeys is false if Read cannot tell that a key has found no row, as one of an array.
+func (p *Probe) CountsKeys() bool { return p.picks > 0 }
 
 // Read interprets the rehearsal's result. It returns nil unless the key has found each of its rows, once.
 func (p *Probe) Read(result wire.Result) []Step {
@@ -480,53 +466,6 @@ func (p *Probe) Read(result wire.Result) []Step {
 		}
 	}
 	return steps
-}
-
-// Likeness is the same for two executions of the rehearsal that can differ only in their time and their rivals. It is false if
-// the time goes anywhere but into inputs as it is.
-func (p *Probe) Likeness(q *wire.Query) (string, bool) {
-	own := len(q.Params) - len(p.Needs)
-	var key []byte
-	for i, value := range q.Params {
-		if key = append(key, byte(q.ParamFormat(i))); value == nil {
-			key = append(key, 0)
-		} else if i < own || p.Needs[i-own].Kind != Time && p.Needs[i-own].Kind != Rivals {
-			key = append(binary.AppendUvarint(key, uint64(len(value)+1)), value...)
-		}
-	}
-	return string(key), p.onlyTimed
-}
-
-// Retimed returns another execution's steps, for a transaction that has this time.
-func (p *Probe) Retimed(steps []Step, now []byte) []Step {
-	steps = slices.Clone(steps)
-	for i := range steps {
-		steps[i].Inputs = slices.Clone(steps[i].Inputs)
-		for _, input := range p.timed {
-			steps[i].Inputs[input] = now
-		}
-	}
-	return steps
-}
-
-// findTimed notes the inputs that are the time.
-func (w *splitter) findTimed(p *Probe) {
-	for i, input := range w.inputs {
-		if w.isTime(w.parse(input)) {
-			p.timed = append(p.timed, i)
-		}
-	}
-	p.onlyTimed = len(p.timed) == w.timeUses
-}
-
-func (w *writer) isTime(n *pg.Node) bool {
-	if to := n.GetTypeCast().GetTypeName(); to != nil {
-		schema, name := analyze.SplitName(to.GetNames())
-		return (schema == "" || schema == "pg_catalog") && name == operandTypes[pgtype.TimestamptzOID] && to.GetTypmods() == nil && to.GetArrayBounds() == nil &&
-			w.isTime(n.GetTypeCast().GetArg())
-	}
-	need := int(n.GetParamRef().GetNumber()) - 1 - w.own
-	return need >= 0 && w.query.Needs[need].Kind == Time
 }
 
 func (w *writer) quote(name string) string {

@@ -80,9 +80,6 @@ func (q *Query) SpellsTime(statement *wire.Query) bool {
 	})
 }
 
-var timeTypes = []uint32{pgtype.DateOID, pgtype.TimeOID, pgtype.TimetzOID, pgtype.TimestampOID, pgtype.TimestamptzOID,
-	pgtype.TsrangeOID, pgtype.TstzrangeOID, pgtype.DaterangeOID}
-
 // writer writes a rehearsal. It keeps the first obstacle or error, and goes on.
 type writer struct {
 	*Statement
@@ -94,18 +91,9 @@ type writer struct {
 	fired    []int                                   // the columns that it names, if a batch must
 	timeUses int                                     // expressions that read the time
 	draw     func(sequence *catalog.Relation) string // nil where nextval is an obstacle
-	called   *code                                   // takes the application's functions; nil where those are an obstacle
-	sets     bool                                    // it may have aggregates and functions that return sets
 }
 
-// newWriter returns one for a statement that policies are an obstacle to.
 func newWriter(s *Statement, t *Table, paramOIDs []uint32) *writer {
-	w := newPolicedWriter(s, t, paramOIDs)
-	w.block(t != nil && t.RowSecurity, errRowSecurity)
-	return w
-}
-
-func newPolicedWriter(s *Statement, t *Table, paramOIDs []uint32) *writer {
 	w := &writer{Statement: s, table: t, own: len(paramOIDs), query: Query{oids: slices.Clone(paramOIDs)}}
 	for i, oid := range paramOIDs {
 		if family(oid) == 0 && oid != pgtype.JSONOID && oid != pgtype.JSONBOID { // domains, ranges and arrays too
@@ -195,14 +183,11 @@ func (w *writer) adapt(tree proto.Message, resolve columns) {
 			}
 		case *pg.FuncCall:
 			text = w.call(m)
-		case *pg.A_Expr:
-			w.checkOperator(m)
 		case *pg.TypeCast:
-			_, name := analyze.SplitName(m.GetTypeName().GetNames())
-			w.block(strings.HasPrefix(name, "reg") || name == "oid", "it uses an OID")
+			w.checkCast(m)
 		case *pg.A_Const:
 			w.block(analyze.HasTimeWord(m.GetSval().GetSval()) && w.mayBeTime(), "it may spell a time as a word")
-		case *pg.ParamRef, *pg.BoolExpr, *pg.NullTest, *pg.BooleanTest, *pg.CaseExpr, *pg.CaseWhen, *pg.CoalesceExpr, *pg.MinMaxExpr,
+		case *pg.ParamRef, *pg.A_Expr, *pg.BoolExpr, *pg.NullTest, *pg.BooleanTest, *pg.CaseExpr, *pg.CaseWhen, *pg.CoalesceExpr, *pg.MinMaxExpr,
 			*pg.A_ArrayExpr, *pg.List, *pg.String, *pg.CollateClause, *pg.SQLValueFunction, *pg.RowExpr, *pg.NamedArgExpr, *pg.Integer, nil:
 		default:
 			w.block(true, "it has a subquery or another expression that is not plain")
@@ -214,22 +199,12 @@ func (w *writer) adapt(tree proto.Message, resolve columns) {
 	})
 }
 
-func (w *writer) checkOperator(e *pg.A_Expr) {
-	_, name := analyze.SplitName(e.GetName())
-	w.block(slices.ContainsFunc(w.catalog.Operators(name), func(f *catalog.Function) bool { return !f.Immutable }), errUnknownCode)
+func (w *writer) checkCast(cast *pg.TypeCast) {
+	_, name := analyze.SplitName(cast.GetTypeName().GetNames())
+	w.block(strings.HasPrefix(name, "reg") || name == "oid", "it uses an OID")
 }
 
-func (w *writer) checkOperatorsAndCasts(tree proto.Message) {
-	for _, e := range analyze.Find[*pg.A_Expr](tree) {
-		w.checkOperator(e)
-	}
-	for _, cast := range analyze.Find[*pg.TypeCast](tree) {
-		_, name := analyze.SplitName(cast.GetTypeName().GetNames())
-		w.block(strings.HasPrefix(name, "reg") && (name != "regclass" || w.draw == nil) || name == "oid", "it uses an OID")
-	}
-}
-
-// mayBeTime says whether the statement itself has a word such as 'now'. PostgreSQL has long since read one in a default.
+// mayBeTime says whether the statement itself has a word such as 'now'. A default's shows in its tree: see Resolved.
 func (w *writer) mayBeTime() bool {
 	return slices.ContainsFunc(analyze.Find[*pg.A_Const](w.tree), func(c *pg.A_Const) bool { return analyze.HasTimeWord(c.GetSval().GetSval()) })
 }
@@ -278,16 +253,13 @@ func (w *writer) call(call *pg.FuncCall) string {
 		return ""
 	case len(overloads) > 0 && !slices.ContainsFunc(overloads, func(f *catalog.Function) bool { return !w.isPure(f) }):
 		return ""
-	case len(overloads) > 0 && w.called != nil:
-		w.called.take(overloads)
-		return ""
 	}
 	w.block(true, errUnknownCode)
 	return "NULL"
 }
 
 func (w *writer) isPure(f *catalog.Function) bool {
-	return f.Immutable && (f.Builtin || f.Language == "c") && (w.Kind == Read || w.sets || !f.Aggregate && !f.ReturnsSet)
+	return f.Immutable && (f.Builtin || f.Language == "c") && (w.Kind == Read || !f.Aggregate && !f.ReturnsSet)
 }
 
 func stringConstant(n *pg.Node) (string, bool) {
@@ -432,10 +404,10 @@ func may(privilege, table string) string {
 	return fmt.Sprintf("pg_catalog.has_table_privilege(%s::pg_catalog.regclass, '%s')", literal.Text(table), privilege)
 }
 
-// opens returns the condition that the role has a privilege, and that the table is still stored as it was defined. Like the
-// statement itself, it cannot pass a lock that shuts writers out.
+// opens returns the condition that the role has a privilege, and that the table is still stored as it was defined, with no feed.
+// Like the statement itself, it cannot pass a lock that shuts writers out.
 func (t *Table) opens(privilege string) string {
-	return fmt.Sprintf("CASE WHEN %s THEN (SELECT cleave.open_table(%s::pg_catalog.regclass, %s)) ELSE false END",
+	return fmt.Sprintf("CASE WHEN %s THEN (SELECT cleave.open_table(%s::pg_catalog.regclass, CASE WHEN cleave.was_published(%[2]s::pg_catalog.regclass) THEN '' ELSE %s END)) ELSE false END",
 		may(privilege, t.Table), literal.Text(t.Table), literal.Text(t.Files))
 }
 

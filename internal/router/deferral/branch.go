@@ -1,7 +1,6 @@
 package deferral
 
 import (
-	"maps"
 	"math/rand/v2"
 	"slices"
 	"strconv"
@@ -34,8 +33,7 @@ const (
 	errReadsOn   shape.Obstacle = "its transaction goes on to read or change rows that are not its own"
 	errSameStore shape.Obstacle = "a later write in the same store cannot be deferred"
 	errRefers    shape.Obstacle = "a later insert that refers to its table cannot be deferred"
-	errBetween   shape.Obstacle = "an insert between its transaction's updates draws an id, and cannot be deferred"
-	errDrawsLive shape.Obstacle = "others of its kind draw from its sequence in statements that cannot be deferred"
+	errBetween   shape.Obstacle = "an insert between its transaction's updates draws an id"
 )
 
 // branchOut readies a statement to run while updates stay deferred. If it cannot, it says why.
@@ -100,7 +98,7 @@ func (d *Deferral) isPromised(key *catalog.ForeignKey, token string) bool {
 func (d *Deferral) learnsNothing(r *state.Request) bool {
 	u := &d.use
 	switch {
-	case r.LastValue || r.State.SetsSequences || r.State.Handles:
+	case r.LastValue || r.State.SetsSequences || r.State.Handles || takesParents(r.Plan, d.hasPendingChild):
 		return false
 	case d.mayRunErrand():
 		return true
@@ -113,6 +111,10 @@ func (d *Deferral) learnsNothing(r *state.Request) bool {
 	}
 	return u.Kind == shape.Update && len(r.Changes) == 1 && !keys.NamesParents(r.Changes[0]) && slices.Equal(r.Reads, []*catalog.Relation{u.Table}) &&
 		u.ChangesOwn(&u.query, d.hasStored)
+}
+
+func (d *Deferral) hasPendingChild(key *catalog.ForeignKey) bool {
+	return d.has(func(item *deferred) bool { return item.table.Table == key.Child.Root.Qualified })
 }
 
 // hasStored says whether the transaction is known to have inserted the row with a value in a unique column. If that is pending, it will run first.
@@ -173,14 +175,10 @@ func (k *ticket) newBaton() wire.Query {
 func (d *Deferral) askToDraw(sequences []string) (wait *wire.Query, _ error) {
 	k := &d.ticket
 	d.study.drewLive(sequences)
-	for _, sequence := range sequences {
-		if k.later[sequence]--; k.later[sequence] <= 0 {
-			delete(k.later, sequence)
-		}
-	}
+	k.later = d.study.sequel.ShortOf(d.study.first.Expect())
 	stores, _ := d.places()
 	reply, err := d.askQueue(stores, &batch.Request{Request: queue.Request{
-		Want: queue.Draw, Ticketed: true, Sequences: sequences, Later: slices.Collect(maps.Keys(k.later)), Baton: k.baton,
+		Want: queue.Draw, Ticketed: true, Sequences: sequences, Later: k.later, Baton: k.baton,
 	}})
 	if len(reply.Batons) > 0 {
 		batons := make([]string, len(reply.Batons))
@@ -203,11 +201,6 @@ func (k *ticket) branchIn(at *store.Store) {
 	if !slices.Contains(k.branches, at) {
 		k.branches = append(k.branches, at)
 	}
-}
-
-// drawsLive says whether an insert needs a sequence for which the ticket has a turn to come, and so no ids.
-func (d *Deferral) drawsLive(in *shape.Insertion) bool {
-	return slices.ContainsFunc(in.Slots, func(slot shape.Slot) bool { return slices.Contains(d.ticket.live, slot.Sequence.Qualified) })
 }
 
 // QueueDrawn follows a statement in its pipeline, and lets the next one draw.

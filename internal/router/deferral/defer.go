@@ -25,7 +25,7 @@ const (
 // hotUse is what the hot-row path has found out about a request.
 type hotUse struct {
 	*template
-	calling
+	caching
 	errand   errand
 	query    wire.Query // with parameters in place of its literals
 	rows     []string   // that its key picks, if its parameters tell
@@ -176,7 +176,7 @@ func (st *study) inserted(u *hotUse, plan *analyze.Plan) {
 		if st.sequel.Draws == nil {
 			st.sequel.Draws = map[string]int{}
 		}
-		st.sequel.Draws[sequence.Qualified] += u.RowCount()
+		st.sequel.Draws[sequence.Qualified]++
 	}
 }
 
@@ -208,7 +208,7 @@ func (st *study) updated(u *hotUse, alone bool) {
 			habit.Precedes(u.Table.Qualified)
 		}
 	}
-	if st.sequel.More = st.sequel.Draws != nil || st.sequel.Live != nil; st.first == nil {
+	if st.first == nil {
 		st.first = u.habit
 	} else {
 		st.sequel.Write(u.Table.Qualified)
@@ -254,6 +254,8 @@ func (d *Deferral) obstacle(r *state.Request) shape.Obstacle {
 		return "cleave's user is not a superuser"
 	case tx.KeepsSnapshot():
 		return "its transaction is not READ COMMITTED"
+	case d.orphans:
+		return "its transaction may have taken a parent from the rows of a deferrable key"
 	case len(d.Pinned) > 0 || r.Unknown:
 		return "its session has temporary tables, held cursors or advisory locks"
 	case !d.keeper.HasPlainSettings() || d.mayBeReadOnly() || d.Env.Reported["client_encoding"] != "UTF8":
@@ -393,7 +395,7 @@ func (d *Deferral) sendRehearsal(at *store.Store, sc *script, q wire.Query, drew
 		return nil, errRedefined, nil
 	case sqlstate.Of(p.err) == sqlstate.InsufficientPrivilege:
 		sc.denied.Store(d.Env.Role, true)
-	case d.ticket.taken && sc.insertion != nil && sc.insertion.Spec.OnInsert == nil && isBadValue(p.err): // to take its hot rows first would fail all later tickets
+	case d.ticket.taken && sc.insertion != nil && isBadValue(p.err): // to take its hot rows first would fail all later tickets
 		return nil, errBadValue, d.Tx.Interruption()
 	}
 	logRehearsal(q, p.err)

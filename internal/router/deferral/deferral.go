@@ -3,7 +3,7 @@
 // A transaction that updates a hot row defers that update, and as many of its other writes as it can:
 //
 //	defer.go    chooses the statements, and answers them from rehearsals (rehearse_*.go)
-//	calling.go  lets those run the application's functions
+//	made_ids.go lets those make the ids that no ticket can bring
 //	firing.go   leaves their triggers to the batch
 //	ticket.go   keeps the ids that the client is given after a deferred update in the order of the row's queue
 //	claims.go   keeps the unique keys that it has taken when it gives its rows back
@@ -76,6 +76,7 @@ type postponed struct {
 	visit
 	footing    footing
 	committing bool
+	orphans    bool   // see mayOrphan
 	metFlip    bool   // the router's backlog counts it
 	broken     error  // an answer has turned out false, which no rollback to a savepoint can mend
 	inside     func() // counts it out of those that a pause waits for; nil until it has passed the router's door
@@ -85,7 +86,6 @@ type postponed struct {
 	scarce    []string // see shouldYield
 	study     study
 	announced []string // tables
-	binding   []string // the settings that the policies of its hot tables read
 	bare      []bareLock
 	unseenIn  []*txn.Participant // see hasUnseenLocks
 	lockedIn  []string           // tables that it has locked, or locked rows of
@@ -103,15 +103,13 @@ type deferred struct {
 	final bool       // its answer cannot be taken back
 	ran   bool
 
-	rows    []*ownRow // of an insert
-	amended *ownRow   // of an update of such a row that must really run, which has no rows: the values of its Spec's columns
-	rides   bool      // with its transaction's own commit
+	rows  []*ownRow // of an insert
+	rides bool      // with its transaction's own commit
 
 	outdrawn bool // a later insert would have drawn ids, and will never run
 
 	request  state.Request // of an update
 	template *template
-	usual    bool // it is one of a rush
 	steps    []shape.Step
 	tag      string
 	place    int // among the open transactions at a row that runs low, from 1; see keepPlace
@@ -119,12 +117,10 @@ type deferred struct {
 
 // ownRow is a row whose insert is deferred.
 type ownRow struct {
-	values   [][]byte
-	inserted [][]byte     // as they were, if an amendment is to run after the insert
-	inputs   [][]byte     // of its Firing
-	hidden   []shape.Slot // whose values are still to be drawn
-	parents  []batch.Parent
-	claims   []string // the values that it has of unique keys
+	values  [][]byte
+	hidden  []shape.Slot // whose values are still to be drawn
+	parents []batch.Parent
+	claims  []string // the values that it has of unique keys
 }
 
 // study is what a transaction teaches the habits of its statements.

@@ -211,17 +211,13 @@ func (d *Deferral) commitRequest() (r *batch.Request, stores []*store.Store, spe
 		if !slices.Contains(specs, item.script.spec) {
 			specs = append(specs, item.script.spec)
 		}
-		if row := item.amended; row != nil {
-			work.Inserts = append(work.Inserts, batch.Insert{Spec: item.script.spec.Ref, Values: row.values, Inputs: row.inputs, Follows: len(work.Steps)})
-		}
 		for _, row := range item.rows {
-			work.Inserts = append(work.Inserts, d.batchRow(item, row, len(work.Steps)))
+			work.Inserts = append(work.Inserts, d.batchRow(item, row))
 			for _, slot := range row.hidden {
 				r.IDs, r.Sequences = true, with(r.Sequences, slot.Sequence.Qualified)
 			}
 		}
 		for _, step := range item.steps {
-			r.Unusual = r.Unusual || !item.usual
 			told := batch.Missed
 			if item.hole {
 				told = batch.Nothing
@@ -236,9 +232,9 @@ func (d *Deferral) commitRequest() (r *batch.Request, stores []*store.Store, spe
 	return r, stores, specs
 }
 
-func (d *Deferral) batchRow(item *deferred, row *ownRow, follows int) batch.Insert {
+func (d *Deferral) batchRow(item *deferred, row *ownRow) batch.Insert {
 	t := item.table
-	insert := batch.Insert{Spec: item.script.spec.Ref, Values: t.Stored(row.asInserted()), Parents: row.parents, Inputs: row.inputs, Follows: follows}
+	insert := batch.Insert{Spec: item.script.spec.Ref, Values: t.Stored(row.values), Parents: row.parents}
 	for _, slot := range row.hidden {
 		insert.Hidden = append(insert.Hidden, batch.Hidden{Value: t.StoredIndex(slot.Column), Sequence: slot.Sequence.Qualified, Type: t.Columns[slot.Column].BaseOID})
 	}

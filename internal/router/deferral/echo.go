@@ -37,7 +37,6 @@ type modelKey struct{ user, settings string }
 // model is a rehearsal whose rows have passed.
 type model struct {
 	rows    []shape.Row
-	columns int // of an update, in their place
 	query   wire.Query
 	seen    batch.Seen
 	began   time.Time

@@ -11,15 +11,14 @@ import (
 	"cleave/internal/router/settings"
 	"cleave/internal/sql/analyze"
 	"cleave/internal/sql/catalog"
-	"cleave/internal/store"
 	"cleave/internal/store/pool"
 )
 
-// This file is what a transaction owes to the triggers that its deferred writes are to fire in their batch.
+// This file is what a transaction owes to the triggers that its deferred updates are to fire in their batch.
 
 const (
 	errLogged   shape.Obstacle = "it shares a table or a sequence with a trigger of a deferred write"
-	errRecalled shape.Obstacle = "a trigger or a function draws an id that currval or lastval may ask for"
+	errRecalled shape.Obstacle = "a trigger or a sequence with a CACHE draws an id that currval or lastval may ask for"
 )
 
 // firedFrom is announced as a table is, for a sequence that triggers draw from in the order of a hot row.
@@ -28,49 +27,33 @@ func firedFrom(sequence string) string { return "\x00fired " + sequence }
 // drawsInBatch says whether a statement's triggers draw ids.
 func (item *deferred) drawsInBatch() bool { return item.firing() != nil && item.firing().Draws != nil }
 
-// asInserted returns a row's values for its insert.
-func (row *ownRow) asInserted() [][]byte {
-	if row.inserted != nil {
-		return row.inserted
-	}
-	return row.values
-}
-
-// knowsOwnRows says whether the pending rows of a table are all that the transaction would find there of its own, and as it would.
-func (d *Deferral) knowsOwnRows(table *catalog.Relation) bool {
-	return !d.has(func(item *deferred) bool {
-		f, in := item.firing(), item.script.insertion
-		return f != nil && (slices.ContainsFunc(f.Logs, func(log shape.Target) bool { return log.Table == table.Qualified }) ||
-			in != nil && item.table.Table == table.Qualified && !in.Visible)
+// isLog says whether the triggers of a pending update insert into a table.
+func (d *Deferral) isLog(table *catalog.Relation) bool {
+	return d.has(func(item *deferred) bool {
+		f := item.firing()
+		return f != nil && slices.ContainsFunc(f.Logs, func(log shape.Target) bool { return log.Table == table.Qualified })
 	})
 }
 
 // noteFires tells a commit's request of the sequences that triggers will draw from under its rows.
 func (d *Deferral) noteFires(r *queue.Request) {
-	var locked []*store.Store
 	for item := range d.pending {
-		if item.isUpdate() {
-			locked = append(locked, item.at)
-		}
-		if locked == nil || !item.drawsInBatch() {
-			continue
-		}
-		if r.Fires = with(r.Fires, item.firing().Draws...); !slices.Contains(locked, item.at) {
-			r.FiresAhead, r.IDs = with(r.FiresAhead, item.firing().Draws...), r.IDs || !d.ticket.drew
+		if item.drawsInBatch() {
+			r.Fires = with(r.Fires, item.firing().Draws...)
 		}
 	}
 }
 
 func (item *deferred) firing() *shape.Firing {
 	if !item.isUpdate() {
-		return item.script.insertion.Spec.OnInsert
+		return nil
 	}
 	return item.script.probe.Spec.Firing()
 }
 
 // firingObstacle says why a write cannot be deferred beside the pending ones, for the sake of its triggers or theirs.
 func (d *Deferral) firingObstacle(sc *script) shape.Obstacle {
-	if draws := sc.triggered().LogDraws; len(draws) > 0 && (d.sequences.AsksForSequences() || d.sequences.StoreMayAsk(draws)) {
+	if draws := sc.triggered().Draws; len(draws) > 0 && (d.sequences.AsksForSequences() || d.sequences.StoreMayAsk(draws)) {
 		return errRecalled
 	}
 	if in := sc.insertion; in != nil { // a batch draws its ids before any trigger does
@@ -92,7 +75,7 @@ func (d *Deferral) firingObstacle(sc *script) shape.Obstacle {
 	return ""
 }
 
-// expectTriggers follows the deferral of a write.
+// expectTriggers follows the deferral of an update.
 func (d *Deferral) expectTriggers(item *deferred, plan *analyze.Plan) {
 	f := item.firing()
 	if f == nil {
@@ -104,14 +87,10 @@ func (d *Deferral) expectTriggers(item *deferred, plan *analyze.Plan) {
 	for _, log := range f.Logs {
 		d.announce(log.Table)
 	}
-	for _, sequence := range item.script.triggered().LogDraws {
-		if d.announce(firedFrom(sequence.Qualified)); !item.isUpdate() {
-			d.sequences.NoteDeferredDraw(sequence, "")
-		}
+	for _, sequence := range item.script.triggered().Draws {
+		d.announce(firedFrom(sequence.Qualified))
 	}
-	if item.isUpdate() {
-		d.sequences.NoteDraw(nil, plan)
-	}
+	d.sequences.NoteDraw(nil, plan)
 }
 
 // noteFailure takes the error of a statement that has run after it was answered.
@@ -140,15 +119,15 @@ type origin struct {
 }
 
 func (d *Deferral) queueOrigin() (*batch.Interned, error) {
-	inForce, err := d.settingsWith(d.binding)
+	inForce, err := d.keeper.RehearsalSettings()
 	if err != nil {
 		return nil, err
 	}
-	if fired := slices.Concat(d.firedSettings(), d.binding); d.origin.Interned == nil || d.origin.settings.Key() != inForce.Key() || !slices.Equal(d.origin.fired, fired) {
+	if fired := d.firedSettings(); d.origin.Interned == nil || d.origin.settings.Key() != inForce.Key() || !slices.Equal(d.origin.fired, fired) {
 		o := batch.Origin{Login: d.Login, Settings: map[string]string{}}
 		for name, value := range inForce.Values() {
 			switch {
-			case name == "role" || name == "session_authorization" || slices.Contains(d.binding, name):
+			case name == "role" || name == "session_authorization":
 				o.Settings[name] = value
 			case settings.IsCustom(name) && slices.Contains(fired, name): // no value could make it undefined again
 				o.Settings[name] = pool.Defined

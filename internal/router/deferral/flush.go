@@ -150,10 +150,6 @@ func (d *Deferral) requestFor(item *deferred) (*state.Request, error) {
 // insertQuery returns the insert of the item's rows. It draws the ids that are still hidden.
 func (item *deferred) insertQuery() wire.Query {
 	q := wire.Query{ParamFormats: []int16{pgtype.BinaryFormatCode}}
-	if item.amended != nil {
-		q.SQL, q.Params = batch.RowSQL(item.script.insertion.Spec), item.amended.values
-		return q
-	}
 	lists := make([]string, len(item.rows))
 	for i, row := range item.rows {
 		var values []string
@@ -166,7 +162,7 @@ func (item *deferred) insertQuery() wire.Query {
 			case at >= 0:
 				values = append(values, "pg_catalog.nextval("+literal.Text(row.hidden[at].Sequence.Qualified)+")")
 			default:
-				q.Params = append(q.Params, row.asInserted()[column])
+				q.Params = append(q.Params, row.values[column])
 				values = append(values, "$"+strconv.Itoa(len(q.Params)))
 			}
 		}
@@ -193,7 +189,7 @@ func (d *Deferral) undisturbed(items []*deferred) wire.Query {
 		t, names = item.script.probe.Spec.Target, append(names, item.script.probe.Spec.Tables()[1:]...)
 		widened = "planned[2] OPERATOR(pg_catalog.<>) '" + strconv.Itoa(item.steps[0].Columns) + "'"
 	} else {
-		names = slices.Concat(names, item.script.insertion.Spec.Sequences, item.script.insertion.Spec.Tables()[1:])
+		names = append(names, item.script.insertion.Spec.Sequences...)
 	}
 	matches, from := batch.PlannedDigest(t, "$4")
 	q := wire.Text(`SELECT cleave.require_undisturbed($1, $2::pg_catalog.text::pg_catalog.regclass, $3, CASE WHEN `+widened+` THEN '' WHEN `+matches+

@@ -38,6 +38,7 @@ func (d *Deferral) NoteStatement(r *state.Request) {
 			d.study.sequel.Write(table.Qualified)
 		}
 	}
+	d.orphans = d.orphans || d.mayOrphan(r.Plan)
 	d.footing.noteStatement(r, r == d.running && d.keepsKeys(r))
 }
 
@@ -59,7 +60,7 @@ func (d *Deferral) DrewOn(at *store.Store) int64 { return d.seenIn(at).Run }
 // WillDraw says whether a pending statement has yet to draw.
 func (d *Deferral) WillDraw() bool {
 	return d.has(func(item *deferred) bool {
-		return item.rides || hidesIDs(item) || !item.isUpdate() && item.drawsInBatch()
+		return item.rides || hidesIDs(item)
 	})
 }
 
@@ -73,12 +74,11 @@ func (d *Deferral) UpdatedTables() []string {
 	return tables[max(slices.IndexFunc(tables, d.hot.heat.Hot), 0):]
 }
 
-// LeaveQueue hands on the rows that the queue has granted, once the commit has been sent to its decider.
-func (d *Deferral) LeaveQueue(decider *store.Store, committed bool) {
+// LeaveQueue hands on the rows that the queue has granted, once the commit is decided. A guest stays until that is finished,
+// since the next batch has passed its barriers already.
+func (d *Deferral) LeaveQueue() {
 	if !d.guest {
 		d.queue.End()
-	} else if committed && !slices.ContainsFunc(d.visited, func(at *store.Store) bool { return at != decider }) {
-		d.queue.Decided(decider.Name)
 	}
 }
 

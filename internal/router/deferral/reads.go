@@ -75,8 +75,6 @@ func (d *Deferral) pendingWrites() (tables []string) {
 	for item := range d.pending {
 		if tables = with(tables, item.table.Table); item.isUpdate() {
 			tables = with(tables, namesOf(item.request.Writes)...)
-		} else if item.firing() != nil {
-			tables = with(tables, item.script.insertion.Spec.Tables()...)
 		}
 	}
 	return tables

@@ -43,15 +43,12 @@ func (d *Deferral) rehearseInsert(r *state.Request, at *store.Store) (answer, er
 	for claimed := false; ; claimed = true {
 		rows := d.echo(at, sc, ids)
 		if rows == nil {
-			p, obstacle, err := d.sendRehearsal(at, sc, q, len(in.Slots) > 0 && !hides || in.Draws != nil)
+			p, obstacle, err := d.sendRehearsal(at, sc, q, len(in.Slots) > 0 && !hides || in.Cached != nil)
 			if obstacle != "" || err != nil {
 				return answer{obstacle: obstacle}, err
 			}
 			rows = in.Read(p.results[0])
 			d.keepModel(at, sc, rows, p.seen, p.began)
-		}
-		if len(rows) == 0 { // the store has a later schema
-			return answer{obstacle: errUnrehearsed}, nil
 		}
 		if d.isSkipped(in, rows) {
 			d.describeRehearsed(r, sc)
@@ -81,14 +78,11 @@ func (d *Deferral) supplyInsert(need shape.Need, ids []int64) []byte {
 
 // readyIDs returns the ids that an insert has from the ticket. Hides says that they are left to the batch instead.
 func (d *Deferral) readyIDs(r *state.Request, at *store.Store, in *shape.Insertion) (ids []int64, hides bool, obstacle shape.Obstacle, err error) {
-	if d.drawsLive(in) {
-		return nil, false, errDrawsLive, nil
-	}
-	if obstacle, err = d.readyCalls(r, at, &in.Calling); obstacle != "" || err != nil || !d.ordered() {
-		return nil, false, obstacle, err
+	if obstacle = d.readyToMakeIDs(r, at, in); obstacle != "" || !d.ordered() {
+		return nil, false, obstacle, nil
 	}
 	hides = d.ticket.drawing == nil && !d.ticket.drew && !d.sequences.AsksForSequences() && !slices.ContainsFunc(in.Slots, func(slot shape.Slot) bool { return !slot.Hidden })
-	if hides || len(in.Slots) == 0 && d.ticket.drawing == nil && in.LogDraws == nil {
+	if hides || len(in.Slots) == 0 && d.ticket.drawing == nil {
 		return nil, hides, "", nil
 	}
 	d.feed(in.Table.Relation)
@@ -108,7 +102,7 @@ func (d *Deferral) shownSequences(in *shape.Insertion) []string {
 
 const (
 	errWritten  shape.Obstacle = "its transaction has written to the store"
-	errNoTicket shape.Obstacle = "its row is changed too often outside the queue"
+	errNoTicket shape.Obstacle = "it needs an id between two updates, or its row is changed too often outside the queue"
 	errNoParent shape.Obstacle = "a parent is missing"
 	errTaken    shape.Obstacle = "a unique key is taken"
 )
@@ -128,7 +122,7 @@ func (d *Deferral) judgeRows(item *deferred, rows []shape.Row, claimed bool) (a 
 		case row.Duplicate:
 			return answer{obstacle: errTaken}, false, nil
 		}
-		own := &ownRow{values: row.Values, inputs: row.Inputs}
+		own := &ownRow{values: row.Values}
 		item.rows = append(item.rows, own)
 		var children []*catalog.ForeignKey // of parents that nobody else can see
 		for _, parent := range row.Parents {
@@ -233,7 +227,7 @@ func (d *Deferral) keepInsert(r *state.Request, item *deferred, rows []shape.Row
 	in := item.script.insertion
 	d.announce(item.table.Table)
 	d.putOff(r, item)
-	r.DrawsKept = d.use.kept || ids != nil && in.Draws == nil && !d.ticket.unkept
+	r.DrawsKept = d.use.kept || ids != nil && in.Cached == nil && !d.ticket.unkept
 	for i, slot := range in.Slots {
 		value := ""
 		switch {
@@ -246,18 +240,14 @@ func (d *Deferral) keepInsert(r *state.Request, item *deferred, rows []shape.Row
 		}
 		d.sequences.NoteDeferredDraw(slot.Sequence, value)
 	}
-	for _, sequence := range in.Draws {
-		d.sequences.NoteDeferredDraw(sequence, "")
-	}
 	for _, slot := range in.Cached {
-		if slot.Column >= 0 && !in.Calls && in.Slots == nil { // so it is the last
+		if slot.Column >= 0 && in.Slots == nil { // so it is the last
 			value, _ := shape.Text(in.Table.Columns[slot.Column].BaseOID, rows[slot.Row].Values[slot.Column])
 			d.sequences.NoteDeferredDraw(slot.Sequence, value)
 		} else {
 			d.sequences.NoteDeferredDraw(slot.Sequence, "")
 		}
 	}
-	d.expectTriggers(item, r.Plan)
 	for _, row := range rows {
 		if in.Returns > 0 {
 			d.Out.Row(row.Returning)

@@ -4,11 +4,11 @@ import (
 	"fmt"
 	"slices"
 
-	"cleave/internal/hot/batch"
 	"cleave/internal/hot/shape"
 	"cleave/internal/pg/wire"
 	"cleave/internal/router/state"
 	"cleave/internal/router/txn"
+	"cleave/internal/sql/analyze"
 	"cleave/internal/sql/catalog"
 	"cleave/internal/store"
 )
@@ -25,6 +25,22 @@ func (d *Deferral) concerns(table *catalog.Relation) bool {
 	})
 }
 
+// mayOrphan says whether a statement can leave rows without their parent until the commit. A new row with that key would then have children.
+func (d *Deferral) mayOrphan(p *analyze.Plan) bool {
+	deferrable := func(key *catalog.ForeignKey) bool { return key.Deferrable }
+	return takesParents(p, deferrable) || p.Opaque && p.MayWrite && slices.ContainsFunc(d.Tx.View.Catalog.ForeignKeys, deferrable)
+}
+
+// takesParents says whether a statement, or a trigger of its, may delete the parents of such a key or set what that refers to.
+func takesParents(p *analyze.Plan, such func(*catalog.ForeignKey) bool) bool {
+	return slices.ContainsFunc(p.Changes, func(change analyze.Change) bool {
+		sets := func(c *catalog.Column) bool { return slices.Contains(change.Columns, change.Table.Column(c.Name)) }
+		return slices.ContainsFunc(slices.Concat(change.Table.ReferencedBy, change.Table.Root.ReferencedBy), func(key *catalog.ForeignKey) bool {
+			return such(key) && (change.Deleted || slices.ContainsFunc(key.ParentColumns, sets))
+		})
+	})
+}
+
 func (d *Deferral) rehearseAmendment(r *state.Request, at *store.Store, def *shape.Table, row *ownRow) (answer, error) {
 	u := &d.use
 	if def.Relation != u.Table {
@@ -33,25 +49,17 @@ func (d *Deferral) rehearseAmendment(r *state.Request, at *store.Store, def *sha
 	if d.has(func(item *deferred) bool { return slices.Contains(item.rows, row) && d.burying(item) != nil }) { // no rollback would undo it
 		return answer{obstacle: "it changes a row from before that savepoint"}, nil
 	}
-	if !d.knowsOwnRows(u.Table) {
+	if d.isLog(u.Table) {
 		return answer{obstacle: errNotOwn}, nil
 	}
 	sc, obstacle := d.script(u.template, at, "amendment", func(sc *script) (err error) {
-		if sc.amendment, err = u.RehearseAmendment(def, sc.paramOIDs, d.sourceFor(u.template, at)); err == nil {
-			sc.insertion, sc.spec = &sc.amendment.Insertion, batch.Intern(sc.amendment.Spec)
-		}
+		sc.amendment, err = u.RehearseAmendment(def, sc.paramOIDs, d.sourceFor(u.template, at))
 		return err
 	})
-	if _, obstacle = d.scriptForBatch(r, at, func(*template, *store.Store) (*script, shape.Obstacle) { return sc, obstacle }); obstacle != "" {
+	if obstacle != "" {
 		return answer{obstacle: obstacle}, nil
 	}
-	if row.inserted != nil && sc.insertion.Spec.OnInsert == nil { // an earlier one would run after it
-		return answer{obstacle: errTwice}, nil
-	}
-	if obstacle, err := d.readyCalls(r, at, &sc.insertion.Calling); obstacle != "" || err != nil {
-		return answer{obstacle: obstacle}, err
-	}
-	if len(row.hidden) > 0 || d.ticket.drew && sc.insertion.LogDraws != nil {
+	if len(row.hidden) > 0 {
 		if ok, err := d.revealIDs(); !ok {
 			return answer{obstacle: errNoTicket}, err
 		}
@@ -62,7 +70,7 @@ func (d *Deferral) rehearseAmendment(r *state.Request, at *store.Store, def *sha
 	}
 	d.clock.Fix()
 	width := len(row.values)
-	withResults(&q, r, sc.amendment.Width, sc.amendment.Returns)
+	withResults(&q, r, width+1+sc.amendment.Returns, sc.amendment.Returns)
 	result, obstacle, err := d.rehearseIn(at, sc, q, false)
 	if obstacle != "" || err != nil {
 		return answer{obstacle: obstacle}, err
@@ -70,26 +78,11 @@ func (d *Deferral) rehearseAmendment(r *state.Request, at *store.Store, def *sha
 	if len(result.Rows) == 0 || !shape.IsTrue(result.Rows[0][width]) {
 		return answer{obstacle: "it changes a key of its transaction's own row, misses it, or fails a check"}, nil
 	}
-	d.keepAmendment(r, &deferred{at: at, table: def, script: sc, rows: []*ownRow{}}, row, result.Rows[0])
+	d.describeRehearsed(r, sc)
+	if row.values = result.Rows[0][:width:width]; sc.amendment.Returns > 0 {
+		d.Out.Row(result.Rows[0][width+1:])
+	}
 	return answer{tag: "UPDATE 1"}, nil
-}
-
-// keepAmendment changes a row, and answers. The item is deferred only if the update must really run.
-func (d *Deferral) keepAmendment(r *state.Request, item *deferred, row *ownRow, fields [][]byte) {
-	a, width := item.script.amendment, len(row.values)
-	if a.Spec.OnInsert == nil {
-		d.describeRehearsed(r, item.script)
-	} else {
-		row.inserted, item.amended = row.asInserted(), &ownRow{inputs: fields[width+1 : a.Width-a.Returns]}
-		for _, column := range a.Sent {
-			item.amended.values = append(item.amended.values, fields[column])
-		}
-		d.expectTriggers(item, r.Plan)
-		d.putOff(r, item)
-	}
-	if row.values = fields[:width:width]; a.Returns > 0 {
-		d.Out.Row(fields[a.Width-a.Returns:])
-	}
 }
 
 func (d *Deferral) rehearseRead(r *state.Request) (answer, error) {
@@ -98,7 +91,7 @@ func (d *Deferral) rehearseRead(r *state.Request) (answer, error) {
 		return d.owns(table, []*catalog.Column{column}, []string{value})
 	}
 	// A table that the transaction has written may have stored rows that refer to a pending one.
-	if !d.readsOnly(r) || slices.ContainsFunc(u.reading.Tables, func(table *catalog.Relation) bool { return d.hasReallyWritten(table) || !d.knowsOwnRows(table) }) {
+	if !d.readsOnly(r) || slices.ContainsFunc(u.reading.Tables, func(table *catalog.Relation) bool { return d.hasReallyWritten(table) || d.isLog(table) }) {
 		return answer{obstacle: errNotOwn}, nil
 	}
 	var rows []*ownRow
@@ -123,7 +116,7 @@ func (d *Deferral) rehearseRead(r *state.Request) (answer, error) {
 		return answer{obstacle: errUnsteady}, nil
 	}
 	at := d.readerOfOwn(slices.Concat(stored, u.reading.Tables)[0])
-	sc, obstacle := d.script(u.template, at, fmt.Sprint(counts), func(sc *script) (err error) { return d.writeReading(u.template, sc, counts) })
+	sc, obstacle := d.script(u.template, at, fmt.Sprint(counts), func(sc *script) (err error) { return d.writeReading(u.template, at, sc, counts) })
 	if obstacle != "" {
 		return answer{obstacle: obstacle}, nil
 	}
@@ -190,7 +183,7 @@ func (d *Deferral) readerOfOwn(table *catalog.Relation) *store.Store {
 	return d.Tracker.AnyStore()
 }
 
-func (d *Deferral) writeReading(t *template, sc *script, counts []int) (err error) {
+func (d *Deferral) writeReading(t *template, at *store.Store, sc *script, counts []int) (err error) {
 	defs := make([]*shape.Table, len(counts))
 	for i, table := range t.reading.Tables {
 		if defs[i], err = d.hot.definition(table, d.readerOfOwn(table)); err != nil {
@@ -200,7 +193,7 @@ func (d *Deferral) writeReading(t *template, sc *script, counts []int) (err erro
 			return shape.Obstacle("a value is of a type that cannot be carried")
 		}
 	}
-	sc.reading, err = t.reading.Rehearse(defs, counts, sc.paramOIDs)
+	sc.reading, err = t.reading.Rehearse(defs, counts, sc.paramOIDs, d.sourceFor(t, at))
 	return err
 }
 

@@ -58,10 +58,9 @@ func (d *Deferral) rehearseUpdate(r *state.Request, at *store.Store) (answer, er
 	if obstacle != "" {
 		return answer{obstacle: obstacle}, nil
 	}
-	if obstacle, err := d.readyCalls(r, at, &sc.probe.Calling); obstacle != "" || err != nil {
-		return answer{obstacle: obstacle}, err
+	if d.ordered() && !sc.probe.CountsKeys() { // an order ahead may yet insert one of its rows
+		return answer{obstacle: "it follows an update, and has an array of keys"}, nil
 	}
-	d.binding = with(d.binding, sc.probe.Settings...)
 	item := &deferred{at: at, table: sc.probe.Table, script: sc, template: u.template, hole: wait}
 	for waited := false; ; waited = true {
 		if a, err := d.foresee(r, item); a != (answer{}) || err != nil {
@@ -157,11 +156,11 @@ func (d *Deferral) probeUpdate(r *state.Request, item *deferred, rivals int) (ea
 	if obstacle != "" || err != nil {
 		return false, answer{obstacle: obstacle}, err
 	}
-	item.steps, obstacle, err = d.stepsOf(item, q, rivals)
+	result, obstacle, err := d.rehearseIn(item.at, item.script, q, false)
 	if obstacle != "" || err != nil {
 		return false, answer{obstacle: obstacle}, err
 	}
-	if item.steps == nil {
+	if item.steps = probe.Read(result); item.steps == nil {
 		return false, answer{obstacle: "its key finds no row, or one twice"}, nil
 	}
 	if item.steps[0].Failed {

@@ -207,7 +207,7 @@ func (d *Deferral) followDraws(p *txn.Participant, items []*deferred) error {
 			continue
 		}
 		overtaken := slices.ContainsFunc(d.items[slices.Index(d.items, item):], func(later *deferred) bool {
-			return later != item && later.drawsInBatch() || !later.isUpdate() && later.script.insertion.Draws != nil
+			return later != item && later.drawsInBatch() || !later.isUpdate() && later.script.insertion.Cached != nil
 		})
 		if err := d.sequences.FollowLateDraw(p, &item.request, item.rides, overtaken); err != nil {
 			return err

@@ -101,7 +101,7 @@ func (d *Deferral) relyOnAnswer(item *deferred, row *ownRow) bool {
 // isSkipped says whether ON CONFLICT DO NOTHING leaves out an insert's one row, and has that confirmed.
 func (d *Deferral) isSkipped(in *shape.Insertion, rows []shape.Row) bool {
 	row, table := rows[0], in.Table.Relation
-	if !in.Skips || len(rows) > 1 || !row.Duplicate || !row.Allowed || !row.Passes || !d.ordered() || d.HasHoles() || in.Spec.OnInsert != nil || d.hasReallyWritten(table) ||
+	if !in.Skips || len(rows) > 1 || !row.Duplicate || !row.Allowed || !row.Passes || !d.ordered() || d.HasHoles() || d.hasReallyWritten(table) ||
 		in.Spec.Sequences != nil && d.sequences.AsksForSequences() || !slices.ContainsFunc(table.UniqueKeys, func(key *catalog.UniqueKey) bool {
 		return key.Plain && d.use.Arbitrates(key) && d.relyOnRow(table, key.Columns, in.Table.Texts(row.Values, key.Columns), true)
 	}) {

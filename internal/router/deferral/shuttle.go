@@ -1,7 +1,6 @@
 package deferral
 
 import (
-	"cmp"
 	"slices"
 	"strconv"
 	"time"
@@ -32,7 +31,7 @@ type shuttleKey struct {
 }
 
 type passenger struct {
-	calling
+	caching
 	queries  []wire.Query
 	joint    *shape.Joint // of its one query, or nil
 	shows    []string     // as in hotUse
@@ -58,13 +57,12 @@ func (d *Deferral) rideJointly(at *store.Store, joint *shape.Joint, queries ...w
 		if err != nil {
 			return &passenger{err: err}
 		}
-		settings = cmp.Or(d.use.settings, settings)
 		key := shuttleKey{at, d.Login.User, settings.Key()}
 		found, ok := d.hot.shuttles.Load(key)
 		if !ok {
 			found, _ = d.hot.shuttles.LoadOrStore(key, &shuttle{Width: d.hot.pipelines})
 		}
-		sh, me := found.(*shuttle), &passenger{calling: d.use.calling, queries: queries, joint: joint, shows: d.use.shows} //nolint:forcetypeassert // the map holds nothing else
+		sh, me := found.(*shuttle), &passenger{caching: d.use.caching, queries: queries, joint: joint, shows: d.use.shows} //nolint:forcetypeassert // the map holds nothing else
 		if sh.DoPaced(me, combine.GapIf(d.canShareTrips()), func(aboard []*passenger) { d.sendShuttle(at, settings, parties(aboard)) }); sh.Idle() {
 			d.hot.shuttles.CompareAndDelete(key, sh)
 		}
@@ -118,9 +116,7 @@ func parties(aboard []*passenger) (all []party) {
 	return all
 }
 
-func (all party) mayScan() bool {
-	return all[0].joint == nil || all[0].joint.Calls
-}
+func (all party) mayScan() bool { return all[0].joint == nil }
 
 func (all party) queue(conn *pool.Conn) {
 	for _, p := range all {

@@ -9,6 +9,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/jackc/pgx/v5/pgconn"
 	"github.com/jackc/pgx/v5/pgxpool"
 
 	"cleave/internal/hot"
@@ -42,6 +43,15 @@ type template struct {
 type described struct {
 	*state.Description
 	paramOIDs []uint32
+	resolved  shape.Resolved
+	trees     string // until they are resolved
+}
+
+// Notice takes those of cleave.show_trees.
+func (told *described) Notice(n *pgconn.Notice) {
+	if n.SeverityUnlocalized == "LOG" {
+		told.trees += n.Detail
+	}
 }
 
 // script is how a statement is rehearsed. One of its parts is set, or else the obstacle.
@@ -79,9 +89,7 @@ func (sc *script) outdate() {
 }
 
 func (sc *script) triggered() (t shape.Triggered) {
-	if sc.insertion != nil {
-		return sc.insertion.Triggered
-	} else if sc.probe != nil {
+	if sc.probe != nil {
 		return sc.probe.Triggered
 	}
 	return t
@@ -209,19 +217,27 @@ func (d *Deferral) describeElsewhere(at *store.Store, sql string, oids []uint32)
 		return nil, err
 	}
 	err = d.Tx.Outside(at, d.Login, settings, func(conn *pool.Conn) (err error) {
-		told, err = describeOn(conn, d.Tx.View, sql, oids)
+		told, err = d.hot.describeOn(conn, d.Tx.View, sql, oids)
 		return err
 	})
 	return told, err
 }
 
-func describeOn(conn *pool.Conn, v *view.View, sql string, oids []uint32) (*described, error) {
-	told := &state.Description{Params: []byte{0, 0}}
-	conn.QueueSilent(new(wire.Text(beginRehearsals, v.Epochs)))
+func (h *HotRows) describeOn(conn *pool.Conn, v *view.View, sql string, oids []uint32) (*described, error) {
+	told := &described{Description: &state.Description{Params: []byte{0, 0}}}
+	conn.QueueSilent(new(wire.Text(beginRehearsals+", cleave.show_trees($2)", v.Epochs, h.Token())))
 	conn.QueueDescribe(&wire.Query{SQL: sql, ParamOIDs: oids, Once: true})
 	conn.QueueSync()
 	_, err := conn.Receive(told, nil)
-	return &described{told, (&wire.Fields{Rest: told.Params}).OIDs()}, err
+	if err != nil {
+		return nil, err
+	}
+	told.resolved, err = shape.Resolve(h.Life, conn, told.trees)
+	told.paramOIDs, told.trees = (&wire.Fields{Rest: told.Params}).OIDs(), ""
+	for _, field := range told.Fields() {
+		told.resolved.Results = append(told.resolved.Results, field.DataTypeOID)
+	}
+	return told, err
 }
 
 // scriptOfWrite returns the script of an insert or an update.
@@ -237,16 +253,14 @@ func (h *HotRows) scriptWrite(sc *script, t *template, at *store.Store, source s
 	if t.Kind == shape.Insert {
 		if sc.insertion, err = t.RehearseInsert(table, sc.paramOIDs, source); err == nil {
 			sc.spec, sc.echoes.Echo = batch.Intern(sc.insertion.Spec), t.Echo(sc.insertion, sc.paramOIDs)
-			if !sc.insertion.Told { // each execution must be told its own time first
-				sc.joint = sc.insertion.Joint(t.Table, sc.insertion.Calls)
-			}
+			sc.joint = sc.insertion.Joint(t.Table)
 		}
 		return err
 	}
 	if sc.probe, err = t.RehearseUpdate(table, sc.paramOIDs, source); err != nil {
 		return err
 	}
-	sc.spec, sc.joint = batch.Intern(sc.probe.Spec), sc.probe.Joint(t.Table, false)
+	sc.spec, sc.joint = batch.Intern(sc.probe.Spec), sc.probe.Joint(t.Table)
 	return h.checkFold(t, at, sc.probe.Spec)
 }
 
@@ -257,15 +271,12 @@ func (d *Deferral) sourceFor(t *template, at *store.Store) shape.Source {
 func (h *HotRows) source(v *view.View, t *template, at *store.Store, describe func(string, []uint32) (*described, error)) shape.Source {
 	source := shape.Source{First: at.Index == 0, Define: func(rel *catalog.Relation) (*shape.Table, error) { return h.definition(rel, at) }}
 	source.Has = func(rel *catalog.Relation) bool { return v.Place(rel.Group).Store == at }
-	source.Describe = func(sql string, oids []uint32) (types []uint32, err error) {
+	source.Describe = func(sql string, oids []uint32) (shape.Resolved, error) {
 		told, err := t.ask(sql, func() (*described, error) { return describe(sql, oids) })
 		if err != nil {
-			return nil, err
+			return shape.Resolved{}, err
 		}
-		for _, field := range told.Fields() {
-			types = append(types, field.DataTypeOID)
-		}
-		return types, nil
+		return told.resolved, nil
 	}
 	return source
 }
@@ -274,7 +285,7 @@ func (h *HotRows) source(v *view.View, t *template, at *store.Store, describe fu
 func (h *HotRows) checkFold(t *template, at *store.Store, spec *shape.Spec) error {
 	sql := batch.FoldSQL(spec)
 	if spec.Firing() != nil {
-		sql = batch.StrideSQL(false, spec)
+		sql = batch.StepSQL(spec, batch.Nothing)
 	}
 	_, err := t.ask(sql, func() (*described, error) {
 		return nil, h.library.Consult(at, func(ctx context.Context, conn *pgxpool.Conn) error {

@@ -105,7 +105,7 @@ func hidesIDs(item *deferred) bool {
 }
 
 func drawsUnseen(item *deferred) bool {
-	return hidesIDs(item) || item.drawsInBatch() || !item.isUpdate() && item.script.insertion.Draws != nil
+	return hidesIDs(item) || item.drawsInBatch() || !item.isUpdate() && item.script.insertion.Cached != nil
 }
 
 // runDeferredInserts runs the inserts that pick chooses, and those of their parents. The updates stay deferred, if they can.
@@ -125,9 +125,6 @@ func (d *Deferral) runDeferredInserts(pick func(*deferred) bool) error {
 	}
 	if first := slices.IndexFunc(d.items, func(item *deferred) bool { return !item.ran && item.isUpdate() }); first >= 0 {
 		for _, item := range chosen {
-			if item.drawsInBatch() && slices.Index(d.items, item) > first {
-				return d.TurnHolder(errLogged)
-			}
 			if len(item.script.insertion.Spec.Sequences) > 0 && slices.Index(d.items, item) > first {
 				d.ticket.branchIn(item.at)
 			}
@@ -163,7 +160,7 @@ func (d *Deferral) lockAndRun() error {
 	}
 	var ahead, locked []*deferred
 	for item := range d.pending {
-		if d.HasHoles() || locked != nil && (d.hasBuried() || hidesIDs(item) || item.drawsInBatch()) || item.isUpdate() || slices.ContainsFunc(locked, item.follows) {
+		if d.HasHoles() || locked != nil && (d.hasBuried() || hidesIDs(item)) || item.isUpdate() || slices.ContainsFunc(locked, item.follows) {
 			locked = append(locked, item)
 		} else {
 			ahead = append(ahead, item)

@@ -60,7 +60,7 @@ func (u *understudy) learn(sc *script, statement wire.Query) {
 	} else if rehearsal = &sc.insertion.Query; len(sc.insertion.Spec.Sequences) > 0 {
 		setUp = append(setUp, wire.Text(`SELECT cleave.draw_ceiling($1, 'cleave.era', '')`, u.Token())) // its own cannot be read yet
 	}
-	if sc.joint == nil || sc.joint.Calls { // which are planned for their values
+	if sc.joint == nil { // it is planned for its values
 		return
 	}
 	one := rehearsal.Bind(&statement, func(shape.Need) []byte { return nil })
@@ -87,7 +87,7 @@ func (u *understudy) describe(sql string, oids []uint32) (*described, error) {
 	if err := u.adopt(ctx, conn); err != nil {
 		return nil, err
 	}
-	return describeOn(conn, u.next, sql, oids)
+	return u.describeOn(conn, u.next, sql, oids)
 }
 
 // adopt does for a connection what its session's transaction would.

@@ -1,22 +1,6 @@
 -- Publications and subscriptions are each store's own, since their other ends connect to one store. Those of a router's
 -- clients are the first store's.
 
-CREATE FUNCTION cleave.publishes_updates(rel regclass) RETURNS boolean LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp SET jit = off AS $$
-BEGIN
-    IF NOT EXISTS (SELECT FROM pg_publication WHERE pubupdate) THEN
-        RETURN false;
-    END IF;
-    RETURN EXISTS (SELECT FROM pg_publication p, pg_class c WHERE pubupdate AND c.oid = ANY (rel::oid || ARRAY(SELECT relid::oid FROM pg_partition_tree(rel)))
-        AND (puballtables OR (p.oid, c.oid) IN (SELECT prpubid, prrelid FROM pg_publication_rel)
-            OR (p.oid, relnamespace) IN (SELECT pnpubid, pnnspid FROM pg_publication_namespace)));
-END $$;
-
--- It is called immutable so that the planner runs it. A change of a table's publications drops its plans.
-CREATE FUNCTION cleave.planned_as_published(rel regclass) RETURNS boolean LANGUAGE plpgsql IMMUTABLE SET search_path = pg_catalog, pg_temp AS $$
-BEGIN
-    RETURN cleave.publishes_updates(rel);
-END $$;
-
 -- Refuses a publication whose subscribers would get cleave's own tables, or not each change of a table.
 -- A flip waits for a change of a publication as for a writer, and none may follow its fence.
 CREATE FUNCTION cleave.guard_publications() RETURNS event_trigger LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$

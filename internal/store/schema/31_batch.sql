@@ -72,22 +72,15 @@ BEGIN
     RETURN nextval(sequence);
 END $$;
 
--- A sequence's last value, or NULL if it has given none.
-CREATE FUNCTION cleave.last_drawn(token text, sequence regclass) RETURNS bigint LANGUAGE plpgsql
+-- A sequence's next value, or NULL unless it has given one, and has so many more that each follow the last by 1.
+CREATE FUNCTION cleave.next_id(token text, sequence regclass, more int) RETURNS bigint LANGUAGE plpgsql
 SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
 DECLARE
     unused text := cleave.require_token(token);
+    last   numeric := pg_sequence_last_value(sequence);
+    limits record := pg_sequence_parameters(sequence);
 BEGIN
-    RETURN pg_sequence_last_value(sequence);
-END $$;
-
--- Whether a stored expression calls nothing but PostgreSQL's own immutable functions, or those of its modules. It goes by the
--- functions that PostgreSQL has chosen for its casts and operators too.
-CREATE FUNCTION cleave.is_plain(expression pg_node_tree) RETURNS boolean LANGUAGE plpgsql STABLE SET search_path = pg_catalog, pg_temp AS $$
-BEGIN
-    RETURN expression::text !~ '\{(COERCEVIAIO|COERCETODOMAIN |SQLVALUEFUNCTION|ROWCOMPARE|XMLEXPR|JSON)' AND NOT EXISTS (
-        SELECT FROM regexp_matches(expression::text, 'funcid (\d+)', 'g') m, LATERAL (SELECT * FROM pg_proc WHERE oid = m[1]::oid OFFSET 0) p
-        WHERE provolatile <> 'i' OR p.oid >= 16384 AND prolang NOT IN (SELECT oid FROM pg_language WHERE lanname IN ('c', 'internal')));
+    RETURN CASE WHEN limits.increment = 1 AND last + more < limits.maximum_value THEN last + 1 END;
 END $$;
 
 CREATE FUNCTION cleave.table_files(rel oid) RETURNS text LANGUAGE plpgsql STABLE SET search_path = pg_catalog, pg_temp AS $$
@@ -101,7 +94,9 @@ CREATE FUNCTION cleave.open_table(rel regclass, files text) RETURNS boolean LANG
 BEGIN
     EXECUTE pg_catalog.format('LOCK %s IN ROW EXCLUSIVE MODE', rel);
     IF coalesce(pg_catalog.pg_relation_filenode(rel)::pg_catalog.text, cleave.table_files(rel)) OPERATOR(pg_catalog.<>) files THEN
-        RAISE SQLSTATE 'CL031' USING MESSAGE = 'the table has been emptied or rewritten';
+        RAISE SQLSTATE 'CL031' USING MESSAGE = 'the table has been emptied, rewritten or published';
+    ELSIF pg_catalog.current_setting('wal_level') OPERATOR(pg_catalog.=) 'logical' AND cleave.decodes_all() THEN
+        RAISE SQLSTATE 'CL031' USING MESSAGE = 'a slot has begun to decode all tables';
     END IF;
     RETURN true;
 END $$;
@@ -114,10 +109,9 @@ DECLARE
     family oid[] := ARRAY[rel];
     facts  text;
     kind   "char";
-    secured boolean;
 BEGIN
-    SELECT concat_ws(' ', oid, relkind, relrowsecurity, relhasrules, relispartition, relkind = 'r' AND relhassubclass), relkind, relrowsecurity
-    INTO facts, kind, secured FROM pg_class WHERE oid = rel;
+    SELECT concat_ws(' ', oid, relkind, relrowsecurity, relhasrules, relispartition, relkind = 'r' AND relhassubclass, cleave.is_published(rel)), relkind
+    INTO facts, kind FROM pg_class WHERE oid = rel;
     IF kind = 'p' THEN
         family := ARRAY(SELECT relid FROM pg_partition_tree(rel));
     END IF;
@@ -127,11 +121,9 @@ BEGIN
                 CASE WHEN atttypid >= 16384 THEN (SELECT typdefaultbin FROM pg_type WHERE oid = atttypid) END), rel))
             FROM pg_attribute WHERE attrelid = rel AND attnum BETWEEN 1 AND width ORDER BY attnum),
         ARRAY(SELECT concat_ws(' ', conname, conkey, confrelid, confkey) FROM pg_constraint
-            WHERE conrelid = ANY (family) AND conislocal AND CASE contype WHEN 'c' THEN NOT cleave.is_plain(conbin) ELSE contype = 'f' END ORDER BY 1),
+            WHERE conrelid = ANY (family) AND conislocal AND CASE contype WHEN 'c' THEN cleave.is_code(conbin) ELSE contype = 'f' END ORDER BY 1),
         ARRAY(SELECT concat_ws(' ', t.oid, tgenabled, tgattr, p.oid, prosecdef, md5(cleave.unshared(prosrc))) FROM pg_trigger t JOIN pg_proc p ON p.oid = tgfoid
             WHERE tgrelid = ANY (family) AND NOT tgisinternal AND pronamespace <> 'cleave'::regnamespace ORDER BY 1),
-        CASE WHEN secured THEN ARRAY(SELECT concat_ws(' ', polcmd, polpermissive, polroles::regrole[], cleave.default_digest(polqual, rel), '/', cleave.default_digest(polwithcheck, rel))
-            FROM pg_policy WHERE polrelid = rel ORDER BY 1) END,
         (SELECT coalesce(min(indkey::text) FILTER (WHERE indisprimary), string_agg(DISTINCT indkey::text, ',')) -- what a batch may find its rows by
             FROM pg_index WHERE indrelid = rel AND indisunique AND indisvalid AND num_nonnulls(indexprs, indpred) = 0),
         ARRAY(SELECT indexrelid FROM pg_index WHERE indrelid = rel AND num_nonnulls(indexprs, indpred) > 0 AND EXISTS (
@@ -174,17 +166,26 @@ BEGIN
     IF current_setting('session_replication_role') <> 'replica' THEN
         PERFORM set_config('session_replication_role', 'replica', false);
     END IF;
+    IF current_setting('wal_level') = 'logical' AND cleave.decodes_all() THEN -- a later slot waits for this transaction, which has its id
+        RAISE SQLSTATE 'CL031' USING MESSAGE = 'a slot has begun to decode all tables';
+    END IF;
     FOREACH grp IN ARRAY groups LOOP
         unused := cleave.enter(grp);
     END LOOP;
 END $$;
 
 -- Lets the application's triggers fire until that transaction ends. To PostgreSQL, local is the same as origin.
--- Key triggers have nothing to do, since the batch has checked its rows' keys between stores.
 CREATE FUNCTION cleave.let_triggers_fire(token text) RETURNS void LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
 BEGIN
-    PERFORM cleave.require_token(token), set_config('session_replication_role', 'local', true),
-        set_config('cleave.firing', 'on', true), set_config('cleave.key_parents', '256', true);
+    PERFORM cleave.require_token(token), set_config('session_replication_role', 'local', true);
+END $$;
+
+-- Locks, for a batch, the tables that its triggers insert into.
+CREATE FUNCTION cleave.lock_logs(token text, logs text[]) RETURNS void LANGUAGE plpgsql
+SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
+BEGIN
+    PERFORM cleave.require_token(token);
+    EXECUTE format('LOCK %s IN ROW EXCLUSIVE MODE', array_to_string(logs::regclass[], ', '));
 END $$;
 
 -- Gives those triggers their client's time. See cleave.signed_time.

@@ -16,8 +16,6 @@ DECLARE
 BEGIN
     IF nulls = {width} OR nulls > 0 AND NOT {match_full} THEN
         RETURN NULL;
-    ELSIF current_setting('cleave.firing', true) = 'on' AND current_setting('session_replication_role') = 'local' THEN -- see cleave.let_triggers_fire
-        RETURN NULL;
     ELSIF cleave.key_setting('cleave.catalog') < {since} THEN
         PERFORM cleave.refuse_key_writer(TG_RELID, {name});
     ELSIF NOT cleave.require_router({child_name}, {name}) THEN

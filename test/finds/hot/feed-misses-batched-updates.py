@@ -1,8 +1,9 @@
 #!/usr/bin/python3
-"""A feed gets an event for each committed update, also of a hot row or of an order's own row, and if a direct client makes the publication in mid-sale."""
+"""A feed gets each order as a transaction of its own, with its statements' events in order, also if a direct client makes the publication in mid-sale."""
+from concurrent.futures import ThreadPoolExecutor
+
 from crowd import SELL, STOCK, commit_together, heat, run
 from rig import cluster, connect, verdict
-from turns import until
 
 SCHEMA = STOCK + """CREATE TABLE orders (id int PRIMARY KEY, state text); CREATE TABLE line (id int PRIMARY KEY, o int REFERENCES orders);
     CREATE TABLE bins (id int PRIMARY KEY, qty int) PARTITION BY LIST (id);
@@ -11,31 +12,36 @@ CHANGES = "SELECT data FROM pg_logical_slot_get_binary_changes('s', NULL, NULL, 
 ORDERS = 4
 
 
-def sell() -> None:
-    numbers = range(len(heard) * ORDERS, (len(heard) + 1) * ORDERS)
-    commit_together(router, [[f"INSERT INTO orders VALUES ({n}, 'open')", SELL, f"INSERT INTO line VALUES ({n}, {n})",
-                              f"UPDATE orders SET state = 'placed' WHERE id = {n}"] for n in numbers])
-    heard.append("")
+def order(n: int) -> list[str]:
+    return [f"INSERT INTO orders VALUES ({n}, 'open')", SELL, f"INSERT INTO line VALUES ({n}, {n})", f"UPDATE orders SET state = 'placed' WHERE id = {n}"]
 
 
-def is_batched() -> bool:
-    sell()
-    heard[-1] = "".join(chr(bytes(message)[0]) for message, in reader.execute(CHANGES))
-    return heard[-1].count("B") < ORDERS
+def sell(turn: int) -> None:
+    commit_together(router, [order(n) for n in range(turn * ORDERS, (turn + 1) * ORDERS)])
 
 
 with cluster("shared", nodes=1, routers=1) as c:
     connect(c.primary("shared")["dsn"]).execute("ALTER SYSTEM SET wal_level = logical")
     c("dev", "stop", "shared-1", "--dir", c.dir)
     c("dev", "up", "--dir", c.dir)
-    router, reader, heard = c.routers()[0], connect(c.primary("shared")["dsn"]), []
+    router, reader = c.routers()[0], connect(c.primary("shared")["dsn"])
     connect(router).execute(SCHEMA)
-    sell()
-    sell()
+    sell(0)
+    sell(1)
     reader.execute("CREATE PUBLICATION p FOR TABLE stock WHERE (id = 1), orders, line; CREATE PUBLICATION q FOR TABLE bins_2")
     reader.execute("SELECT pg_create_logical_replication_slot('s', 'pgoutput')")
-    until(is_batched, "nothing was batched")
+    heat(router)
+    with ThreadPoolExecutor(ORDERS) as pool:
+        list(pool.map(lambda n: run(router, ["BEGIN", *order(n), "COMMIT"]), range(100, 100 + 5 * ORDERS)))
+    events = "".join(chr(bytes(message)[0]) for message, in reader.execute(CHANGES)).replace("R", "").replace("BC", "")
+    reader.execute("DROP PUBLICATION p")
+    connect(router).execute("COMMENT ON TABLE stock IS 'has no feed'")
+    sell(2)
+    reader.execute("SELECT pg_create_logical_replication_slot('all', 'test_decoding')")
+    heat(router)
+    run(router, ["BEGIN", *order(200), "COMMIT"])
+    decoded = "".join(line.split()[2][0] for line, in reader.execute("SELECT data FROM pg_logical_slot_get_changes('all', NULL, NULL) WHERE data ^@ 'table public'"))
     heat(router, "UPDATE bins SET qty = qty + 1 WHERE id = 0")
     run(router, ["BEGIN", "UPDATE bins SET qty = qty + 1 WHERE id = 1", "COMMIT"])
     bins = reader.execute("SELECT qty FROM bins WHERE id > 0 ORDER BY id").fetchall()
-    verdict(all(events.count("U") == events.count("I") == 2 * ORDERS for events in heard[2:]) and bins == [(1,), (0,)], f"the feed had {heard[2:]}, and the bins {bins}")
+    verdict(events == "BIUIUC" * 5 * ORDERS and decoded.endswith("IUIU") and bins == [(1,), (0,)], f"the feeds had {events} and {decoded}, and the bins {bins}")

@@ -1,5 +1,5 @@
 #!/usr/bin/python3
-"""The ids that a deferred insert's trigger and its default's function draw show in the row's order, also under faults."""
+"""The ids that an insert's trigger and its default's function draw after a deferred update show in the row's order, also under faults."""
 from billing import BILL, play
 
 play("""CREATE SEQUENCE bill_numbers OWNED BY bills.number; CREATE FUNCTION next_number() RETURNS bigint LANGUAGE sql AS $$ SELECT nextval('bill_numbers') $$;

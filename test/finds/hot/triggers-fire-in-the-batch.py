@@ -12,7 +12,7 @@ CASES = {
     "unset": (LOG + "(coalesce(current_setting('app.who', true), 'nobody'))", "", "SET ROLE clerk", True),
     "by_path": ("INSERT INTO far_log (who) VALUES (current_schema())", "CREATE SCHEMA far CREATE TABLE far_log (who text)", "SET search_path = far, public", True),
     "calls": ("PERFORM {0}_f(NEW.qty)", "CREATE FUNCTION {0}_f(n int) RETURNS void SECURITY DEFINER LANGUAGE plpgsql AS $$ BEGIN " + LOG + "(n); END $$; REVOKE ALL ON {0}_log FROM clerk",
-              "SET ROLE clerk", True),
+              "SET ROLE clerk", False),
     "undefined": (LOG + "(current_setting('app.who'))", "", "", False),
     "denied": (LOG + "('')", "REVOKE INSERT ON {0}_log FROM clerk", "SET ROLE clerk", False),
     "undrawn": (LOG + "('')", "REVOKE ALL ON {0}_log_id_seq FROM clerk", "SET ROLE clerk", False),

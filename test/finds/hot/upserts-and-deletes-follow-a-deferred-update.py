@@ -1,8 +1,5 @@
 #!/usr/bin/python3
-"""An upsert or a delete in another store leaves an update deferred, unless orders meet on its row. A delete misses no row of an order ahead of it.
-
-The hot table has a policy, and two tenants have a row each.
-"""
+"""An upsert or a delete in another store leaves an update deferred, unless orders meet on its row. A delete misses no row of an order ahead of it."""
 import itertools
 from typing import Any
 
@@ -10,7 +7,6 @@ from crowd import Client, heat
 from rig import answer, cluster, connect, plain, verdict
 
 SCHEMA = """CREATE TABLE stock (id int PRIMARY KEY, qty int NOT NULL); INSERT INTO stock SELECT generate_series(0, 2), 1000000;
-    ALTER TABLE stock ENABLE ROW LEVEL SECURITY; CREATE POLICY own ON stock USING (id = current_setting('app.tenant')::int);
     CREATE TABLE b_cart (buyer int, item int); INSERT INTO b_cart SELECT n / 2, n FROM generate_series(1, 2000) n;
     CREATE TABLE b_points (buyer int PRIMARY KEY, n int); INSERT INTO b_points SELECT 2 * generate_series(0, 500), 7;
     CREATE ROLE clerk; GRANT ALL ON ALL TABLES IN SCHEMA public TO clerk"""
@@ -22,7 +18,7 @@ CASES = {
     EARN: False,
     EARN.replace("#", "0") + ", buyer": True,
     EARN.replace("p.n + 1", "(SELECT count(*) FROM b_points)"): True,
-    "UPDATE stock SET qty = 0 WHERE id = 0": True,
+    "UPDATE stock SET qty = 0 WHERE id = 9": True,
 }
 buyers = itertools.count(1)
 

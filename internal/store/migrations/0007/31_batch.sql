@@ -1,0 +1,1 @@
+DROP FUNCTION IF EXISTS cleave.is_plain, cleave.last_drawn;
