@@ -54,3 +54,6 @@ the group back. So the point of no return has moved from the hand-over to the ta
 | Make every such change enter the owner's fence too | That rests on each router path doing so, which is what failed. |
 
 Declining costs a sound flip one query. The other ways to change a copy go through the outbox, where each entry is now written under the fence: a repair's were not. `models/flip.pml` has them all.
+
+`test/finds/moves/nothing-is-lost-at-any-step.py` brings them about on a cluster, with the mover or a router paused at each of about 30 points, and compares the rows with the writers' own record.
+At 43e2907f it loses a whole table.
