@@ -204,7 +204,7 @@ const evictSQL = `DO $$
 	BEGIN
 		PERFORM pg_stat_clear_snapshot();
 		FOR other IN SELECT pid FROM pg_stat_activity WHERE datname = current_database() AND pid <> pg_backend_pid()
-			AND (application_name = 'cleave' AND usename = session_user OR pid IN (SELECT pid FROM pg_locks WHERE locktype = 'advisory' AND classid = 1668052594))
+			AND (application_name ~ '^cleave($| stream )' AND usename = session_user OR pid IN (SELECT pid FROM pg_locks WHERE locktype = 'advisory' AND classid = 1668052594))
 		LOOP
 			BEGIN
 				PERFORM pg_terminate_backend(other);
