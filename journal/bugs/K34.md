@@ -6,4 +6,5 @@
 - **Fix.** After each statement that runs such code, the store counts the transaction's writes to other tables, and rolls it back if there are new ones. The move then shows that as its problem.
 - **Test.** `TestATablesCodeCannotWriteAnotherTableAsTheMover`.
 - **Cost.** Two reads of `pg_locks` for each such statement. A table whose check writes another table cannot be moved.
-- **Left.** `session_user` is still the mover's. DDL that the code runs on its owner's objects reaches one store, as a direct client's would.
+- **DDL too (N38).** Such code could make a view in the follower alone, and no stray was noted. The event trigger now refuses DDL by any role but the mover's, under a confined statement. `TestATablesCodeCannotRunDDLAsTheMover` holds that.
+- **Left.** `session_user` is still the mover's, as a subscription's is its owner's.

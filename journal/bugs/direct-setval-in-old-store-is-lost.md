@@ -13,4 +13,4 @@
 - **Test:** `test/finds/moves/direct-setval-in-old-store-is-lost.py`, and `TestSetvalOnAnOldCopyIsRefused` for other forms, roles and phases.
 - **Cost:** Two PL/pgSQL calls for each `setval`, and two changed rows of `pg_proc`. `pg_upgrade` drops them, and `cleave reconcile` or the next move brings them
   back.
-- **What is left:** The protocol's fast-path call plans nothing. `SELECT last_value` from a placeholder gives the end of its range.
+- **What is left:** The protocol's fast-path call plans nothing (N8), as `test/finds/moves/fast-path-setval-in-old-store-is-lost.py` shows. It finds the function in C by its OID, and `do_setval` can be stopped only by bounds that admit no value, which no dump could restore. [The old server of a logical replication](../../experiments/fence/one_postgres_after_a_cut_over.py) loses every such call. `SELECT last_value` from a placeholder gives the end of its range.

@@ -156,3 +156,16 @@ func TestATablesCodeCannotWriteAnotherTableAsTheMover(t *testing.T) {
 	m.await("the copy to end or fail", func() bool { return m.stream.Progress().Copied || m.stream.Progress().Problem != "" })
 	require.Contains(t, m.stream.Progress().Problem, "has written another table")
 }
+
+func TestATablesCodeCannotRunDDLAsTheMover(t *testing.T) {
+	m := newMove(t, `CREATE ROLE team; GRANT CREATE ON SCHEMA public TO team;
+		CREATE FUNCTION define() RETURNS bool LANGUAGE plpgsql AS $$ BEGIN
+			IF current_setting('session_replication_role') = 'replica' THEN CREATE OR REPLACE VIEW public.made AS SELECT 1; END IF;
+			RETURN true;
+		END $$;
+		CREATE TABLE t (k int PRIMARY KEY CHECK (define())); ALTER TABLE t OWNER TO team`, `INSERT INTO t VALUES (1)`)
+	m.install()
+	m.run()
+	m.await("the copy to end or fail", func() bool { return m.stream.Progress().Copied || m.stream.Progress().Problem != "" })
+	require.Contains(t, m.stream.Progress().Problem, "has run CREATE VIEW")
+}

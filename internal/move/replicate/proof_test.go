@@ -210,3 +210,13 @@ func TestAFlipDoesNotWaitForWhatRewritesNoRow(t *testing.T) {
 	require.EqualValues(t, 1, report.Differing)
 	require.ErrorIs(t, m.stream.DrainProved(t.Context()), ErrDoubted)
 }
+
+func TestACastFromTextChangesNoValue(t *testing.T) {
+	const fill = `INSERT INTO keyed VALUES ('sad', %[1]d), ('glad', %[1]d); INSERT INTO keyless VALUES ('sad', %[1]d), ('glad', %[1]d), (NULL, %[1]d)`
+	m := newMove(t, `CREATE TYPE mood AS ENUM ('sad', 'glad'); CREATE FUNCTION cheer(text) RETURNS mood IMMUTABLE RETURN 'glad'::mood;
+		CREATE CAST (text AS mood) WITH FUNCTION cheer AS ASSIGNMENT; CREATE TABLE keyed (m mood, n int, PRIMARY KEY (m, n)); CREATE TABLE keyless (LIKE keyed);
+		ALTER TABLE keyless ALTER m DROP NOT NULL`, fmt.Sprintf(fill, 1))
+	m.follow()
+	m.write(fmt.Sprintf(fill, 2), `DELETE FROM keyed WHERE (m, n) = ('sad', 1); DELETE FROM keyless WHERE (m, n) = ('sad', 1)`)
+	m.requireSame()
+}

@@ -88,7 +88,7 @@ func (t *table) image() string {
 // once every image is read, a confined table's code gets its owner's settings.
 func (t *table) insertImages(images string) string {
 	values := fmt.Sprintf(`SELECT %s FROM %s came`,
-		list(t.stored(), ", ", func(i int, c column) string { return fmt.Sprintf(`image[%d]::%s AS %s`, i+1, c.Type, c.Name) }), images)
+		list(t.stored(), ", ", func(i int, c column) string { return c.read(fmt.Sprintf(`image[%d]`, i+1)) + ` AS ` + c.Name }), images)
 	if t.Confined {
 		values = fmt.Sprintf(`WITH typed AS MATERIALIZED (%s) SELECT * FROM typed
 			WHERE (SELECT cleave.set_locally(CASE WHEN count(*) > 0 THEN cleave.owners_settings(%d) END) IS NOT NULL FROM typed)`, values, t.target.OID)
@@ -102,9 +102,9 @@ func (t *table) keyPart(key string, i int) string {
 		key = fmt.Sprintf(`(%s::text[])[%d]`, key, i+1)
 	}
 	if c := t.Key[i]; c.Collation != "" {
-		return fmt.Sprintf(`(%s::%s COLLATE %s)`, key, c.Type, c.Collation)
+		return fmt.Sprintf(`(%s COLLATE %s)`, c.read(key), c.Collation)
 	}
-	return key + "::" + t.Key[i].Type
+	return t.Key[i].read(key)
 }
 
 // keyIn matches the rows whose keys are in a relation with a column named key, by one index probe each. Equal keys that
@@ -123,7 +123,7 @@ func (t *table) keyIn(keys string) string {
 // keyInByScan is keyIn for a table whose indexes are suspended.
 func (t *table) keyInByScan(keys string) string {
 	if c := t.Key[0]; len(t.Key) == 1 && c.Exact && c.Collation == "" {
-		return fmt.Sprintf(`t.%s::%s IN (SELECT key::%[2]s FROM %s c)`, c.Name, c.Type, keys)
+		return fmt.Sprintf(`t.%s::%s IN (SELECT %s FROM %s c)`, c.Name, c.Type, c.read("key"), keys)
 	}
 	return fmt.Sprintf(`EXISTS (SELECT FROM %s c WHERE c.key = %s)`, keys, t.source.KeyText)
 }

@@ -199,6 +199,14 @@ func (t *table) stored() []column {
 // printed is the expression whose text reads back as the column's value in row t.
 func (c column) printed() string { return fmt.Sprintf(cmp.Or(c.Print, "%s"), "t."+c.Name) }
 
+// read is the expression for the column's value in a text. The application may have given a type of its own a cast from text.
+func (c column) read(text string) string {
+	if strings.Contains(c.Type, ".") {
+		return fmt.Sprintf(`cleave.exact_value(NULL::%s, %s)`, c.Type, text)
+	}
+	return text + "::" + c.Type
+}
+
 func printed(columns []column) string {
 	return list(columns, ", ", func(_ int, c column) string { return c.printed() })
 }

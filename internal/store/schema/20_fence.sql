@@ -83,16 +83,23 @@ BEGIN
     END IF;
     epoch := cleave.epoch(grp);
     IF epoch IS NOT NULL AND epoch OPERATOR(pg_catalog.>) 0 AND (
-        epochs IS NULL OR epochs OPERATOR(pg_catalog.=) ''
-        OR pg_catalog.split_part(epochs, ',', grp) OPERATOR(pg_catalog.=) epoch::pg_catalog.text
-        OR pg_catalog.split_part(epochs, ',', grp) OPERATOR(pg_catalog.=) '' AND epoch OPERATOR(pg_catalog.=) 1)
+        pg_catalog.split_part(epochs, ',', grp) OPERATOR(pg_catalog.=) epoch::pg_catalog.text
+        OR pg_catalog.split_part(epochs, ',', grp) OPERATOR(pg_catalog.=) '' AND epoch OPERATOR(pg_catalog.=) 1 AND epochs OPERATOR(pg_catalog.<>) '')
     THEN
+        RETURN epoch;
+    ELSIF epoch OPERATOR(pg_catalog.>) 0 AND (epochs OPERATOR(pg_catalog.<>) '') IS NOT TRUE AND NOT cleave.follows(grp) THEN
         RETURN epoch;
     END IF;
     IF NOT cleave.is_ungrouped_here(grp) THEN
         PERFORM cleave.refuse(grp);
     END IF;
     RETURN 0;
+END $$;
+
+-- A member of pg_write_all_data can set any sequence, and no row. A router knows the owner from the rows, and a direct writer is held to them here.
+CREATE FUNCTION cleave.follows(grp int) RETURNS boolean LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp SET jit = off AS $$
+BEGIN
+    RETURN EXISTS (SELECT FROM cleave.authority WHERE group_id = grp AND state = 'follower');
 END $$;
 
 CREATE FUNCTION cleave.is_ungrouped_here(grp int) RETURNS boolean LANGUAGE sql STABLE SECURITY DEFINER

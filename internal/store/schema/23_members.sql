@@ -39,6 +39,7 @@ BEGIN
     GROUP BY sequence HAVING count(DISTINCT m.group_id) = 1
         AND every(m.group_id IS NOT NULL AND cleave.owns(m.group_id) AND m.group_id NOT IN (SELECT group_id FROM cleave.captures))
     ON CONFLICT DO NOTHING;
+    UPDATE cleave.catalog SET version = version + 1, regroupings = regroupings + 1 WHERE FOUND;
 END $$;
 
 CREATE FUNCTION cleave.require_named_sequences(grp int) RETURNS void LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$

@@ -59,7 +59,9 @@ DECLARE
     object text;
     stack  text;
 BEGIN
-    IF TG_TAG IN ('REFRESH MATERIALIZED VIEW', 'REINDEX') OR cleave.is_relay()
+    IF (CASE WHEN nullif(current_setting('cleave.actor', true), '')::jsonb ->> 'role' NOT IN (session_user, current_user) THEN cleave.call_stack() ~ 'function cleave\.(as_owner|maintain)\(' END) THEN
+        PERFORM cleave.doom('55000', format('a check, index or domain of a moving table has run %s', TG_TAG), 'That would reach one store only. Run it in a trigger.');
+    ELSIF TG_TAG IN ('REFRESH MATERIALIZED VIEW', 'REINDEX') OR cleave.is_relay()
         OR current_setting('application_name') = 'cleave' AND pg_has_role(session_user, current_user, 'MEMBER') AND NOT cleave.is_broadcast()
     THEN
         RETURN;

@@ -42,7 +42,9 @@ END $$;
 CREATE FUNCTION cleave.follow_refresh(rel oid) RETURNS void LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
 BEGIN
     PERFORM cleave.enter(group_id) FROM cleave.placements_in(ARRAY[rel]) WHERE guarded;
-    PERFORM cleave.keep_steps_out(), cleave.note_reload(rel);
+    PERFORM cleave.keep_steps_out() -- one that joins a group later is guarded first, which waits for its lock
+    WHERE rel IN (SELECT relation FROM cleave.members) OR current_setting('transaction_isolation') <> 'read committed';
+    PERFORM cleave.note_reload(rel);
     UPDATE cleave.captured SET version = nextval('cleave.stamps') WHERE relation = rel;
 END $$;
 
