@@ -105,15 +105,16 @@ const stateSQL = `
 		CASE WHEN standby THEN coalesce(received_tli, 0) ELSE ` + timelineSQL + ` END,
 		coalesce(CASE WHEN standby THEN flushed_lsn ELSE pg_current_wal_flush_lsn() END - '0/0', 0),
 		CASE WHEN standby THEN pg_is_wal_replay_paused() ELSE false END,
-		CASE WHEN standby THEN coalesce(written_lsn > flushed_lsn, false)
-			WHEN $1 THEN EXISTS (SELECT FROM pg_stat_get_activity(NULL) WHERE lower(wait_event) = 'walsync') ELSE false END
+		coalesce(written_lsn > flushed_lsn, false) OR CASE WHEN $1 THEN EXISTS (SELECT FROM pg_stat_get_activity(NULL)
+			WHERE wait_event_type = 'IO' AND wait_event ~* '^wal(init)?(sync|write)$' OR state = 'active' AND query = $2 AND wait_event_type IN ('IO', 'LWLock')) ELSE false END
 	FROM pg_is_in_recovery() standby LEFT JOIN pg_stat_wal_receiver ON status = 'streaming'`
 
 func (m *monitor) read(ctx context.Context) (state State, err error) {
 	err = m.use(ctx, func(conn *pgx.Conn) error {
 		var now State
 		var flushing bool
-		err := conn.QueryRow(ctx, stateSQL, m.State().drags()).
+		last := m.State()
+		err := conn.QueryRow(ctx, stateSQL, last.drags() || last.Standby && last.Quiet() > probeAfter, store.SyncSQL).
 			Scan(&now.Standby, &now.received, &now.replayed, &now.Position.Timeline, &now.Position.LSN, &now.Paused, &flushing)
 		if err != nil {
 			return err

@@ -115,6 +115,7 @@ func (p *Process) launch() error {
 	if s.replicated() {
 		go p.releaseSignalled(held)
 		go p.watchPace()
+		go p.freeReplay()
 	}
 	return nil
 }
