@@ -12,13 +12,17 @@ A team with a read replica could not split: an asynchronous standby blocked ever
 | Wait for the session's own last write | It misses what other sessions have had acknowledged, which the promises cover. |
 | Wait for the primary's position, after the barrier | Never behind, but it can be ahead: a standby replays a commit that still waits for its majority. The next read on the primary misses that, and a failover may lose it. |
 | That, and afterwards a replicated write on the primary | Earlier commits are then released, but not surely visible yet. |
-| That, and afterwards ask the standby which of the primary's open transactions it has seen commit, and wait for those | Chosen. It is exact, and writes nothing. With this step taken out, `read-replica-behind-and-ahead.py` fails. |
+| That, and afterwards ask the standby which of the primary's open transactions it has seen commit, and wait for those | Released, and wrongly taken for exact: a snapshot between two of the primary's [may be none that it had](bugs/standby-read-shows-commits-in-another-order.md). |
+| Give the standby the primary's snapshot | Not built. It takes a forged file, and a standby cannot map subtransactions to their parents. |
+| Bind the statement, and run it only if the standby still has no commit beyond the primary's snapshot | Chosen. A failed try costs no scan. |
 
-A read that passes both waits is one that the primary could have given during the statement. So the marks, the read guards and the confirmation after a flip need no second form, and any failure just runs it on the primary.
+A read that passes is one that the primary could have given during the statement. So the marks, the read guards and the confirmation after a flip need no second form, and any failure just runs it on the primary.
 
 A session asks by a setting. `target_session_attrs=standby` is judged by the driver, from what the server says before it knows what is wanted, so it would need a second port.
 
 ## Figures
+
+These are of the released design.
 
 One client, three nodes of PostgreSQL 15 that share two cores with the rest of the cluster, three alternating runs of 30 scans of 200,000 rows and 300 point reads.
 

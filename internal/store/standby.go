@@ -31,8 +31,7 @@ type Standby struct {
 	missed  atomic.Uint64 // a position that it has been too slow to reach
 	asked   atomic.Int64  // see standbys.turn
 	replay  atomic.Pointer[logEnd]
-	catchUp combine.Queue[*readCheck]
-	visible combine.Queue[*readCheck]
+	catchUp combine.Queue[*Moment]
 }
 
 // logEnd is a position in a timeline.
@@ -118,7 +117,7 @@ func (s *Store) watchStandby(node *pgxpool.Config) {
 		p.ctx, p.end = context.WithCancelCause(s.ctx)
 		plain.ConnConfig = p.ConnConfig()
 		p.Pool, _ = pgxpool.NewWithConfig(p.ctx, plain.Copy()) // fails only for an invalid size
-		sb := &Standby{Primary: p, catchUp: combine.Queue[*readCheck]{Width: 1}, visible: combine.Queue[*readCheck]{Width: 2}}
+		sb := &Standby{Primary: p, catchUp: combine.Queue[*Moment]{Width: 1}}
 		for wanted = s.standbys.offer(node, sb); wanted; wanted = s.standbys.offer(node, sb) {
 			if _, err := sb.probe(p.ctx); err != nil || !sleep.For(p.ctx, standbyProbeEvery) {
 				break

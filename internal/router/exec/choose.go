@@ -21,7 +21,7 @@ func (x *Executor) Choose(r *state.Request, s strategy.Statement) (strategy.Stra
 		KeepsSnapshot: tx.KeepsSnapshot(), Frozen: tx.Frozen != nil, ChangedSchema: tx.ChangedSchema,
 		Deferring: x.Deferral.Any(), KeysPending: x.Keys.HasPending(),
 		Pinned: len(x.Pinned) > 0, Timed: x.Env.Timeouts.Statement > 0, NoBarrier: tx.NoBarrier,
-		Standby: x.Env.Standby && !tx.Connected() && len(tx.Log) == 0,
+		Standby: x.Env.Standby && r.Alone && !r.Time.Statement && !tx.Connected() && len(tx.Log) == 0,
 	}
 	how, why := strategy.Choose(&s)
 	if how != strategy.Routed && slog.Default().Enabled(x.Life, slog.LevelDebug) {

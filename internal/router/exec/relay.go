@@ -17,7 +17,6 @@ import (
 type relay struct {
 	x       *Executor
 	simple  bool
-	hasRow  bool            // one has come since this was cleared
 	convoy  state.Followers // set while a pipeline has followers
 	copying chan error      // set while a goroutine reads the client's COPY data
 
@@ -50,7 +49,6 @@ func (rl *relay) Message(kind byte, body []byte) error {
 	if kind == 'n' && rl.simple || rl.convoy != nil && !rl.convoy.Admit(kind) {
 		return nil
 	}
-	rl.hasRow = rl.hasRow || kind == 'D'
 	if x.Out.Message(kind, body); rl.drawing != nil {
 		return rl.drawing.FlushIfDue()
 	}

@@ -1,23 +1,25 @@
 package exec
 
 import (
+	"errors"
 	"log/slog"
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
-	"cleave/internal/pg/sqlstate"
+	"cleave/internal/pg/wire"
 	"cleave/internal/router/state"
 	"cleave/internal/router/txn"
 	"cleave/internal/store"
+	"cleave/internal/store/pool"
 )
 
 var standbyReads = promauto.NewCounterVec(prometheus.CounterOpts{
 	Name: "cleave_standby_reads_total", Help: "Reads that a standby could take, by whether one answered, none was ready, or it failed.",
 }, []string{"store", "outcome"})
 
-// runOnStandby tries a read there. Whatever goes wrong before the client has any of the answer, done is false, and the primary
-// gives its own answer or error.
+// runOnStandby tries a read there. The client gets nothing until the answer is whole, so it cannot hold up the standby's replay.
+// Whatever goes wrong, done is false, and the primary gives its own answer or error.
 func (x *Executor) runOnStandby(p *txn.Participant, r *state.Request) (tag string, done bool, err error) {
 	sb := p.Store.Standby()
 	if sb == nil {
@@ -36,17 +38,38 @@ func (x *Executor) runOnStandby(p *txn.Participant, r *state.Request) (tag strin
 	if stopped := x.Tx.Interruption(); stopped != nil {
 		return "", true, stopped
 	}
-	if x.Out.Unsent(start) {
-		x.Out.Retract(start)
-		return "", false, nil
-	}
-	if code := sqlstate.Of(err); code == "" || txn.IsLost(err) {
-		err = sqlstate.Errorf(sqlstate.Retry, "a standby of store %s could not finish its answer: %v", p.Store.Name, err)
-	}
-	return "", true, err
+	x.Out.Retract(start)
+	return "", false, nil
 }
 
+// A server's configuration is not replicated. So a read takes the settings that its session has on the primary, with those of common extensions.
+const (
+	meaningsSQL = `SELECT pg_catalog.json_object_agg(name, pg_catalog.current_setting(name, true)) FROM pg_catalog.unnest(pg_catalog.array_cat(` + store.MeaningSettings + `,
+		'{plpgsql.variable_conflict,pg_trgm.similarity_threshold,pg_trgm.word_similarity_threshold,pg_trgm.strict_word_similarity_threshold,hnsw.ef_search,ivfflat.probes}')) name`
+	adoptSQL = `SELECT pg_catalog.set_config(key, value, true) FROM pg_catalog.json_each_text($1)
+		WHERE value OPERATOR(pg_catalog.<>) coalesce(pg_catalog.current_setting(key, true), '')`
+)
+
+func (x *Executor) meaningsAt(at *store.Store) ([]wire.Result, error) {
+	conn, err := x.Pools.Get(x.Tx.Context(), at, x.Login, x.Settings, pool.Alone)
+	if err != nil {
+		return nil, err
+	}
+	defer conn.Release()
+	if err := x.Keeper.KeepDefaults(conn); err != nil {
+		return nil, err
+	}
+	return conn.Exec(x.Tx.Context(), wire.Query{SQL: meaningsSQL})
+}
+
+// standbyTries is how often a read seeks a moment with no commit.
+const standbyTries = 5
+
 func (x *Executor) readOn(sb *store.Standby, p *txn.Participant, r *state.Request) (tag string, _ error) {
+	wanted, err := x.meaningsAt(p.Store)
+	if err != nil {
+		return "", err
+	}
 	conn, err := x.Pools.GetStandby(x.Tx.Context(), sb, x.Login, x.Settings)
 	if err != nil {
 		return "", err
@@ -70,30 +93,35 @@ func (x *Executor) readOn(sb *store.Standby, p *txn.Participant, r *state.Reques
 	if err := x.Tx.AwaitBarrier(p, r.Plan); err != nil {
 		return "", err
 	}
-	if err := sb.CatchUp(g); err != nil {
-		return "", err
-	}
-	for _, guard := range x.Tx.ReadGuards(p, r.Reads) {
-		conn.QueueSilent(&guard)
-	}
-	conn.QueueRelay(&r.Query, r.Portal)
-	there.CloseRead(r.Version)
-
-	// The statement has one snapshot, so once a row has come, one wait covers the rest.
-	x.relay.hasRow = false
-	covered := false
-	visible := func() (_ bool, err error) {
-		if !covered {
-			err = sb.AwaitVisible(g)
-			covered = err == nil && x.relay.hasRow
+	err = x.Out.Provided(func() (bool, error) { return false, nil }, func() (bool, error) {
+		err := store.ErrAhead
+		for try := 0; try < standbyTries && errors.Is(err, store.ErrAhead); try++ {
+			var moment *store.Moment
+			if moment, err = sb.CatchUp(g); err != nil {
+				return false, err
+			}
+			conn.QueueSilent(&wire.Query{SQL: `BEGIN`})
+			conn.QueueSilent(&wire.Query{SQL: adoptSQL, Params: wanted[0].Rows[0]})
+			for _, guard := range x.Tx.ReadGuards(p, r.Reads) {
+				conn.QueueSilent(&guard)
+			}
+			conn.QueueRelay(&r.Query, wire.Portal{BindOnly: true}) // which takes its snapshot
+			conn.QueueSync()
+			if _, err = x.Tx.Receive(there, &x.relay); err == nil {
+				err = sb.RequireAt(x.Tx.Context(), moment)
+			}
+			if err != nil {
+				_, _ = conn.Exec(x.Tx.Context(), wire.Query{SQL: `ROLLBACK`}) // or it is closed
+			}
 		}
-		return err == nil, err
-	}
-	err = x.Out.Provided(visible, func() (bool, error) {
-		if tag, err = x.relay.receive(there, r); err != nil {
+		if err != nil {
 			return false, err
 		}
-		return visible()
+		conn.QueueResume(r.Portal)
+		conn.QueueSilent(&wire.Query{SQL: `COMMIT`})
+		there.CloseRead(r.Version)
+		tag, err = x.relay.receive(there, r)
+		return err == nil, err
 	})
 	if x.Attempt.Outplanned { // newer code than the plan's may have left something there
 		x.Attempt.Outplanned, err = false, store.ErrStandby
