@@ -59,6 +59,29 @@ func (t Table[T]) Get(ctx context.Context, key string) (Record[T], error) {
 	return t.decode(resp.Kvs[0])
 }
 
+// Glance reads a record from the first member that answers, and needs no majority. It returns the zero value if that has none. That is only fit to be shown.
+func (t Table[T]) Glance(ctx context.Context, key string) (value T) {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	answers := make(chan *clientv3.GetResponse, len(t.client.members))
+	for _, member := range t.client.members {
+		go func() {
+			resp, _ := member.Get(ctx, t.prefix+key, clientv3.WithSerializable())
+			answers <- resp
+		}()
+	}
+	for range t.client.members {
+		if resp := <-answers; resp != nil {
+			for _, kv := range resp.Kvs {
+				r, _ := t.decode(kv)
+				value = r.Value
+			}
+			break
+		}
+	}
+	return value
+}
+
 // List reads every record, in key order. If some cannot be decoded, it returns the others with an error.
 func (t Table[T]) List(ctx context.Context) ([]Record[T], error) {
 	records, _, err := t.list(ctx)

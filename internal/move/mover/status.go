@@ -52,7 +52,7 @@ func Groups(ctx context.Context, stores *store.Set, ctl *control.Client) ([]Grou
 	asking.Go(func() { places = group.Places(ctx, stores) })
 	asking.Go(func() { jobs, reports = byKey(ctx, jobTable(ctl)), byKey(ctx, progressTable(ctl)) })
 	var last known
-	asking.Go(func() { last = byKey(ctx, knownTable(ctl))[knownKey] })
+	asking.Go(func() { last = knownTable(ctl).Glance(ctx, knownKey) })
 	var groups []group.Group
 	db, err := stores.First().Pool(ctx)
 	if err == nil {

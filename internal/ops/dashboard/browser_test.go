@@ -111,8 +111,8 @@ func TestTheDashboardInABrowser(t *testing.T) {
 	}
 	shows("group sales is unavailable", ">sales (unavailable)<")
 	c.Kill("shared-1")
-	shows("as last known", ">sales (unavailable)<")
+	shows("as last known", ">sales (unavailable)<", "Unknown: the first store does not answer", "<li>store shared has no primary, with 1 of its 1 nodes down</li>")
 	c.Kill("control-2")
 	c.Kill("control-3")
-	shows("Unavailable: the first store does not answer", "Unavailable: most control members are down")
+	shows("group sales is unavailable", `"Last stall">unknown<`, "Unavailable: most control members are down")
 }

@@ -42,6 +42,7 @@ type state struct {
 	Status      *status.Status       `json:"status"`
 	ForeignKeys []foreignKeys        `json:"foreign_keys"`
 	Hot         []traffic.Standing   `json:"hot"`
+	HotUnknown  bool                 `json:"hot_unknown"`
 	Samples     []sample             `json:"samples"`
 	Audit       []control.AuditEntry `json:"audit"`
 	ControlDown bool                 `json:"control_down"` // so the audit log and the moves' progress are not known
@@ -99,7 +100,10 @@ func (d *Dashboard) serveState(w http.ResponseWriter, r *http.Request) {
 		s.Audit, s.ControlDown = entries, err != nil
 	})
 	asking.Go(func() { s.ForeignKeys, _ = countForeignKeys(ctx, stores.First()) })
-	asking.Go(func() { s.Hot, _ = traffic.Standings(ctx, stores, keepSamples*sampleEvery) })
+	asking.Go(func() {
+		hot, err := traffic.Standings(ctx, stores, keepSamples*sampleEvery)
+		s.Hot, s.HotUnknown = hot, err != nil
+	})
 	s.Status = status.Source{Cluster: d.cluster, Stores: stores, Control: d.control}.Collect(r.Context())
 	asking.Wait()
 	serve.WriteJSON(w, s)

@@ -197,6 +197,10 @@ func (src Source) store(ctx context.Context, index int) Store {
 		s.Detail = err.Error()
 	} else if grant, err := at.Await(ctx); err != nil {
 		s.Detail = err.Error()
+		asking.Wait()
+		if down := len(slices.DeleteFunc(slices.Clone(s.Nodes), func(n Node) bool { return n.Role != Down })); down > len(s.Nodes)/2 {
+			s.Detail = fmt.Sprintf("store %s has no primary, with %d of its %d nodes down", sc.Name, down, len(s.Nodes))
+		}
 	} else {
 		s.Primary = grant.Addr
 		s.strays, _ = seed.Strays(ctx, at) // a flip asks for itself
@@ -283,7 +287,7 @@ func (s *Status) problems(groupsErr error) []string {
 		}
 	}
 	if groupsErr != nil {
-		problems = append(problems, "the groups may be incomplete: "+groupsErr.Error())
+		problems = append(problems, "the groups may be incomplete: "+cmp.Or(s.Stores[0].Detail, groupsErr.Error()))
 	}
 	return problems
 }

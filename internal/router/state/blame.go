@@ -51,6 +51,15 @@ func (s *Session) CountError(cause error, told *pgconn.PgError) {
 			}
 		}
 	}
+	for _, at := range s.Stores.All() {
+		select {
+		case <-at.Down(): // which explains the error better than any flip
+			for name := range f.Epochs {
+				f.Epochs[name] = 0
+			}
+		default:
+		}
+	}
 	slog.Debug("a client gets an error of cleave's", "sqlstate", told.Code, "statement", f.Statement, "error", told.Message, "detail", told.Detail)
 	s.Failures.Add(f)
 }

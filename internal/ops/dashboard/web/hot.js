@@ -11,12 +11,12 @@ const rough = new Intl.NumberFormat("en", { maximumSignificantDigits: 2 });
 /** @type {Record<string, string>} */
 const wayTones = { batched: "good", late: "warn", last: "warn", holder: "bad" };
 
-/** @type {(standings: Standing[]) => void} */
-export function drawHot(standings) {
-  byId("hot-section").hidden = standings.length === 0;
+/** @type {(standings: Standing[], unknown: boolean) => void} */
+export function drawHot(standings, unknown) {
+  byId("hot-section").hidden = standings.length === 0 && !unknown;
   const rest = standings.length - mostShown;
   fill(byId("hot"),
-    table(["Statement", "Served", "Has the row", "One row allows", "Why, and what to change"], standings.slice(0, mostShown).map(row), ""),
+    table(["Statement", "Served", "Has the row", "One row allows", "Why, and what to change"], standings.slice(0, mostShown).map(row), "Unknown: the first store does not answer."),
     rest > 0 ? html("span", { class: "quiet" }, `and ${rest} more; see: cleave check`) : "");
 }
 

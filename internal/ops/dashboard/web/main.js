@@ -39,8 +39,8 @@ function drawHealth({ routers, coordinators, movers, control, ...status }) {
     html("span", { class: `dot ${p.ready ? "good" : p.pid ? "warn" : "bad"}`, title: p.detail ?? `${p.version}, pid ${p.pid}` }, p.name)));
 }
 
-/** @type {(group: Group) => (Node | string)[]} */
-function groupRow(group) {
+/** @type {(group: Group, controlDown: boolean) => (Node | string)[]} */
+function groupRow(group, controlDown) {
   const peer = group.peer || group.last_peer;
   const phase = group.store ? group.phase : "unavailable";
   const copied = html("span", {}, html("progress", { value: group.progress }), `${Math.floor(100 * group.progress)}%`);
@@ -51,7 +51,7 @@ function groupRow(group) {
     html("span", { class: `pill ${phaseTones[group.phase] ?? "warn"}` }, group.paused ? `${phase}, paused` : phase),
     !peer ? "–" : group.phase === "unknown" ? "unknown" : copied,
     !peer ? "–" : group.lag_ms === null ? "unknown" : `${number(group.lag_ms)} ms`,
-    group.last_stall_ms ? `${number(group.last_stall_ms)} ms` : "–",
+    group.last_stall_ms ? `${number(group.last_stall_ms)} ms` : controlDown ? "unknown" : "–",
     String(group.epoch || "–"),
     html("span", { class: "quiet" }, group.detail),
   ];
@@ -86,11 +86,11 @@ function draw(state) {
   drawPicture(state);
   fill(byId("groups"), table(
     ["Group", "Team", "Owner → copy", "Phase", "Copied", "Lag", "Last stall", "Epoch", ""],
-    state.status.groups.map(groupRow),
+    state.status.groups.map((group) => groupRow(group, state.control_down)),
     state.status.groups_old ? "Unavailable: the first store does not answer." : "None to show. Declare one with: cleave group create"));
   fill(byId("groups-note"), state.status.groups_old && state.status.groups.length ? "as last known" : "");
   drawPlots(state.samples ?? []);
-  drawHot(state.hot ?? []);
+  drawHot(state.hot ?? [], state.hot_unknown);
   fill(byId("audit"), table(["Time", "Who", "Action", "Outcome"], auditRows(state.audit ?? []),
     state.control_down ? "Unavailable: most control members are down, or slow." : "None to show."));
 }

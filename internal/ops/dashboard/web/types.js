@@ -15,7 +15,7 @@
  *   allows_per_second: number, why: string, change?: string}} Standing
  * @typedef {{time: string, actor: string, action: string, outcome: string}} AuditEntry
  * @typedef {{database: string, status: Status, foreign_keys: ?{child: string, parent: string, count: number}[],
- *   hot: ?Standing[], samples: ?Sample[], audit: ?AuditEntry[], control_down: boolean, dashboards: string[]}} State
+ *   hot: ?Standing[], hot_unknown: boolean, samples: ?Sample[], audit: ?AuditEntry[], control_down: boolean, dashboards: string[]}} State
  */
 
 export {};
