@@ -115,7 +115,7 @@ func (t *Turn) Carry(ctx context.Context, to *store.Store, name string) error {
 
 // list returns what the owner publishes of the group, and has that end at the flip.
 func (t *Turn) list(ctx context.Context, tx pgx.Tx) ([]publication, error) {
-	if tag, err := tx.Exec(ctx, `SELECT cleave.list_schemas_of($1) FROM cleave.feed_turns WHERE group_id = $1 AND turn = $2 FOR SHARE`, t.group, t.rank[1]); err != nil {
+	if tag, err := tx.Exec(ctx, `SELECT cleave.list_schemas_of($1), cleave.fill_publications() FROM cleave.feed_turns WHERE group_id = $1 AND turn = $2 FOR SHARE`, t.group, t.rank[1]); err != nil {
 		return nil, err
 	} else if tag.RowsAffected() == 0 {
 		return nil, errOvertaken
@@ -198,9 +198,10 @@ func (t *Turn) publish(batch *pgx.Batch, publications []publication, suffix stri
 		making, opening := p.ddl(next)
 		batch.Queue(ownDDL, making)
 		batch.Queue(`INSERT INTO cleave.arriving_publications VALUES ($1, $2, $3, $4)`, next, t.group, p.Name, opening)
-		batch.Queue(`INSERT INTO cleave.listed_schemas SELECT p.oid, n.oid, $3, '{}',
-				ARRAY(SELECT prrelid FROM pg_publication_rel JOIN pg_class c ON c.oid = prrelid WHERE prpubid = p.oid AND relnamespace = n.oid)
-			FROM pg_publication p, pg_namespace n WHERE pubname = $1 AND nspname = ANY ($2)`, next, p.Schemas, t.group)
+		batch.Queue(`INSERT INTO cleave.listed_schemas SELECT p.oid, schema, $3, '{}',
+				ARRAY(SELECT prrelid FROM pg_publication_rel JOIN pg_class c ON c.oid = prrelid WHERE prpubid = p.oid AND schema IN (relnamespace, 0)), $4
+			FROM pg_publication p, unnest(CASE WHEN '' = ANY ($2::text[]) THEN '{0}' ELSE ARRAY(SELECT oid FROM pg_namespace WHERE nspname = ANY ($2)) END) schema
+			WHERE pubname = $1`, next, p.Schemas, t.group, p.Family)
 	}
 	return nil
 }

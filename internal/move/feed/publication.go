@@ -20,7 +20,8 @@ type publication struct {
 	// Frozen tables lack the replica identity that the publication needs, so PostgreSQL refuses any delete there, the relay's too.
 	Frozen    bool
 	Relations []uint32
-	Schemas   []string // of which it takes every table
+	Schemas   []string // of which it takes every table; an empty name stands for all
+	Family    string   // see cleave.listed_schemas
 }
 
 const publicationsSQL = `
@@ -32,7 +33,9 @@ const publicationsSQL = `
 			CASE WHEN pubtruncate THEN 'truncate' END),
 		concat('publish_via_partition_root = ', pubviaroot::text, CASE WHEN to_jsonb(p) ->> 'pubgencols' = 's' THEN ', publish_generated_columns = stored' END),
 		pubowner::regrole::text, (pubupdate OR pubdelete) AND cleave.lacks_identity(r) AS frozen, array_agg(prrelid ORDER BY prrelid),
-		ARRAY(SELECT nspname::text FROM cleave.listed_schemas JOIN pg_namespace n ON n.oid = schema WHERE publication = p.oid ORDER BY 1)
+		ARRAY(SELECT coalesce(nspname::text, '') FROM (SELECT publication, schema FROM cleave.listed_schemas UNION SELECT pnpubid, pnnspid FROM pg_publication_namespace
+			UNION SELECT publication, 0 FROM cleave.whole_publications) s LEFT JOIN pg_namespace n ON n.oid = schema WHERE publication = p.oid AND (n.oid IS NOT NULL OR schema = 0) ORDER BY 1),
+		(SELECT coalesce(min(family), '') FROM cleave.listed_schemas WHERE publication = p.oid)
 	FROM pg_publication p JOIN pg_publication_rel r ON prpubid = p.oid JOIN cleave.placements ON relation = prrelid
 	WHERE group_id = $1 GROUP BY p.oid, p, frozen ORDER BY pubname, frozen`
 

@@ -12,6 +12,7 @@ import (
 
 	"github.com/jackc/pgx/v5/pgproto3"
 
+	"cleave/internal/base/sleep"
 	"cleave/internal/pg/sqlstate"
 	"cleave/internal/pg/wire"
 	"cleave/internal/store"
@@ -24,7 +25,8 @@ const (
 	storeSetting = "cleave.store"
 	feedName     = "cleave feed" // begins the application_name by which cleave.keep_slots knows such a reader
 
-	feedChunk, feedChunks = 64 << 10, 128 // what is read ahead
+	feedChunk, feedChunks = 64 << 10, 128          // what is read ahead
+	feedPace              = 100 * time.Millisecond // of confirmations in a stream that keeps up, since a reader may be sent each as an event
 	feedTick              = 250 * time.Millisecond
 )
 
@@ -184,6 +186,9 @@ func (f *feed) answer(ctx context.Context, chunks <-chan []byte) {
 		}
 		if _, err := f.client.Write(held); err != nil {
 			return
+		}
+		if held[0] == 'd' && len(held) < feedChunk/16 {
+			sleep.For(ctx, feedPace)
 		}
 		held = nil
 	}

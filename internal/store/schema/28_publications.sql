@@ -26,7 +26,8 @@ BEGIN
             RAISE feature_not_supported USING MESSAGE = format('publication %I would publish cleave''s own tables, and stop its subscribers', added.pubname),
                 HINT = 'Use FOR TABLES IN SCHEMA with your own schemas, or a list of tables.';
         END IF;
-        IF EXISTS (SELECT FROM cleave.placements LEFT JOIN cleave.authority USING (group_id) WHERE relation = added.relation AND NOT cleave.owns(group_id)
+        IF EXISTS (SELECT FROM cleave.placements, cleave.coming_group(relation) grp LEFT JOIN cleave.authority a ON a.group_id = grp
+            WHERE relation = added.relation AND NOT cleave.owns(grp)
             AND (peer <> '' AND cleave.is_hushed() AND NOT cleave.serves_router()) IS NOT TRUE) -- as a mover readies one for a flip
         THEN
             RAISE feature_not_supported USING

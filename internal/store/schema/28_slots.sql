@@ -17,6 +17,7 @@ CREATE FUNCTION cleave.keep_slots() RETURNS void LANGUAGE plpgsql SET search_pat
 DECLARE
     present text := cleave.timeline();
     horizon pg_lsn;
+    room    int;
     lost    record;
 BEGIN
     PERFORM pg_advisory_xact_lock(hashtextextended('cleave slots', 0));
@@ -26,9 +27,15 @@ BEGIN
         WHERE timeline <> present AND name <> 'cleave_keeper' AND own.wal_status IS DISTINCT FROM 'lost'
     LOOP
         BEGIN
+            room := current_setting('max_replication_slots')::int - count(*) FROM pg_replication_slots;
             IF lost.own < lost.confirmed AND NOT lost.active THEN
                 PERFORM pg_replication_slot_advance(lost.name, lost.confirmed);
-            ELSIF lost.own IS NULL AND lost.reachable AND lost.routed IS NOT false THEN -- no reader may find it before it is in place
+            ELSIF (lost.own IS NULL AND lost.reachable AND lost.routed IS NOT false AND room > 0) IS NOT TRUE THEN
+                NULL;
+            ELSIF room = 1 THEN
+                PERFORM pg_copy_logical_replication_slot('cleave_keeper', lost.name, false, lost.plugin);
+                PERFORM pg_replication_slot_advance(lost.name, lost.confirmed);
+            ELSE -- no direct reader may find it before it is in place
                 PERFORM pg_copy_logical_replication_slot('cleave_keeper', 'cleave_keeper_copy', true, lost.plugin);
                 PERFORM pg_replication_slot_advance('cleave_keeper_copy', lost.confirmed);
                 PERFORM pg_copy_logical_replication_slot('cleave_keeper_copy', lost.name, false);

@@ -6,12 +6,19 @@ CREATE TABLE cleave.whole_publications (publication oid PRIMARY KEY);
 
 CREATE TABLE cleave.listed_schemas (
     publication oid,
-    schema      oid,
+    schema      oid,                         -- 0 for all
     only_group  int,                         -- if the publication came with that group
     gone        int[] NOT NULL DEFAULT '{}', -- the groups that another publication has taken over
     added       oid[] NOT NULL DEFAULT '{}', -- the tables that it lists only for being in the schema
+    family      text  NOT NULL,              -- shared by the publications that flips have made of one; only one of them may have a table
     PRIMARY KEY (publication, schema)
 );
+
+-- A table's group, also at the end of the DDL that has detached it or given it a parent.
+CREATE FUNCTION cleave.coming_group(rel oid) RETURNS int LANGUAGE sql STABLE SET search_path = pg_catalog, pg_temp AS $$
+    SELECT coalesce((SELECT nullif(group_id, 0) FROM cleave.placements WHERE relation = rel),
+        (SELECT min(group_id) FROM cleave.placed WHERE relation = ANY (rel || ARRAY(SELECT inhparent FROM pg_inherits WHERE inhrelid = rel))), 0)
+$$;
 
 -- What those publications lack, as ALTER PUBLICATION would add it.
 CREATE VIEW cleave.unpublished AS
@@ -20,12 +27,12 @@ FROM cleave.whole_publications w, pg_namespace n
 WHERE nspname !~ '^pg_' AND nspname NOT IN ('information_schema', 'cleave')
     AND (publication, n.oid) NOT IN (SELECT pnpubid, pnnspid FROM pg_publication_namespace UNION ALL SELECT l.publication, schema FROM cleave.listed_schemas l)
 UNION ALL
-SELECT publication, schema, c.oid, format('TABLE ONLY %s.%I', schema::regnamespace, relname)
-FROM cleave.listed_schemas l JOIN pg_class c ON relnamespace = schema AND relkind IN ('r', 'p') AND relpersistence = 'p'
-WHERE CASE WHEN NOT EXISTS (SELECT FROM pg_publication_rel WHERE (prpubid, prrelid) = (publication, c.oid))
-        AND NOT (relispartition AND (SELECT relnamespace FROM pg_class WHERE oid = pg_partition_root(c.oid)) = schema)
-    THEN (SELECT cleave.owns(grp) AND grp <> ALL (gone) AND grp = coalesce(only_group, grp)
-        FROM coalesce((SELECT group_id FROM cleave.placements WHERE relation = c.oid), 0) grp) END;
+SELECT DISTINCT ON (family, c.oid) publication, schema, c.oid, format('TABLE ONLY %I.%I', nspname, relname)
+FROM cleave.listed_schemas l JOIN pg_class c ON schema IN (relnamespace, 0) AND relkind IN ('r', 'p') AND relpersistence = 'p'
+JOIN pg_namespace n ON n.oid = relnamespace AND nspname NOT IN ('pg_catalog', 'information_schema', 'cleave')
+WHERE CASE WHEN NOT EXISTS (SELECT FROM pg_publication_rel JOIN cleave.listed_schemas kin ON kin.publication = prpubid WHERE (kin.family, prrelid) = (l.family, c.oid))
+        AND NOT (relispartition AND schema IN (0, (SELECT relnamespace FROM pg_class WHERE oid = pg_partition_root(c.oid))))
+    THEN (SELECT cleave.owns(grp) AND grp <> ALL (gone) AND grp = coalesce(only_group, grp) FROM cleave.coming_group(c.oid) grp) END;
 
 CREATE FUNCTION cleave.alter_publication(publication oid, change text) RETURNS void LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
 BEGIN
@@ -39,8 +46,9 @@ DECLARE
 BEGIN
     DELETE FROM cleave.whole_publications WHERE publication NOT IN (SELECT oid FROM pg_publication);
     DELETE FROM cleave.listed_schemas WHERE publication NOT IN (SELECT oid FROM pg_publication);
+    PERFORM cleave.list_schemas_of(grp, publication) FROM (SELECT DISTINCT publication, unnest(gone) grp FROM cleave.listed_schemas) g; -- a table may have changed its schema
     FOR change IN SELECT publication, schema, prrelid FROM cleave.listed_schemas
-        JOIN pg_publication_rel ON prpubid = publication JOIN pg_class c ON c.oid = prrelid WHERE relnamespace <> schema AND prrelid = ANY (added)
+        JOIN pg_publication_rel ON prpubid = publication JOIN pg_class c ON c.oid = prrelid WHERE schema NOT IN (relnamespace, 0) AND prrelid = ANY (added)
     LOOP
         PERFORM cleave.alter_publication(change.publication, 'DROP TABLE ONLY ' || change.prrelid::regclass);
         UPDATE cleave.listed_schemas SET added = array_remove(added, change.prrelid) WHERE (publication, schema) = (change.publication, change.schema);
@@ -65,20 +73,23 @@ BEGIN
     PERFORM cleave.fill_publications();
 END $$;
 
--- Has each publication of a schema that holds one of a group's tables list that schema's tables instead.
-CREATE FUNCTION cleave.list_schemas_of(grp int) RETURNS void LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
+-- Has each publication of a schema that holds one of a group's tables list that schema's tables instead, from the next cleave.fill_publications.
+-- If one is given, the group has left it, and no other is changed.
+CREATE FUNCTION cleave.list_schemas_of(grp int, left_one oid DEFAULT NULL) RETURNS void LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
 DECLARE
     listed record;
 BEGIN
-    FOR listed IN INSERT INTO cleave.listed_schemas SELECT pnpubid, pnnspid FROM pg_publication_namespace
-        WHERE pnnspid IN (SELECT relnamespace FROM cleave.placements JOIN pg_class c ON c.oid = relation WHERE group_id = grp AND kind IN ('r', 'p'))
-        ON CONFLICT (publication, schema) DO UPDATE SET only_group = NULL, gone = DEFAULT RETURNING *
+    FOR listed IN INSERT INTO cleave.listed_schemas (publication, schema, gone, family)
+        SELECT pnpubid, pnnspid, CASE WHEN left_one IS NULL THEN '{}' ELSE ARRAY[grp] END,
+            coalesce((SELECT min(family) FROM cleave.listed_schemas WHERE publication = pnpubid), (SELECT store || ' ' || pnpubid FROM cleave.meta))
+        FROM pg_publication_namespace WHERE pnpubid = coalesce(left_one, pnpubid) AND pnnspid IN (SELECT relnamespace FROM pg_class WHERE relkind IN ('r', 'p')
+            AND oid IN (SELECT relation FROM cleave.placements WHERE group_id = grp UNION SELECT inhrelid FROM pg_inherits JOIN cleave.placed ON relation = inhparent WHERE group_id = grp))
+        ON CONFLICT (publication, schema) DO UPDATE SET only_group = NULL, gone = excluded.gone RETURNING *
     LOOP
         PERFORM cleave.alter_publication(listed.publication, 'DROP TABLES IN SCHEMA ' || listed.schema::regnamespace);
         PERFORM cleave.alter_publication(prpubid, 'DROP TABLE ONLY ' || prrelid::regclass) FROM pg_publication_rel JOIN pg_class c ON c.oid = prrelid
         WHERE (prpubid, relnamespace) = (listed.publication, listed.schema) AND prqual IS NOT NULL; -- beside its schema, a row filter had no effect
     END LOOP;
-    PERFORM cleave.fill_publications();
 END $$;
 
-REVOKE ALL ON FUNCTION cleave.alter_publication, cleave.fill_publications, cleave.list_schemas_of FROM PUBLIC;
+REVOKE ALL ON FUNCTION cleave.coming_group, cleave.alter_publication, cleave.fill_publications, cleave.list_schemas_of FROM PUBLIC;

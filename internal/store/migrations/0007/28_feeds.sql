@@ -13,6 +13,7 @@ CREATE TABLE cleave.listed_schemas (
     only_group  int,
     gone        int[] NOT NULL DEFAULT '{}',
     added       oid[] NOT NULL DEFAULT '{}',
+    family      text  NOT NULL,
     PRIMARY KEY (publication, schema)
 );
 
