@@ -1,7 +1,11 @@
 #!/usr/bin/python3
 """A flipped group's store is down for a while, and its clients get errors. When it is back, status does not advise a reversal."""
+import pathlib
+import sys
 import time
 
+sys.dont_write_bytecode = True
+sys.path.insert(0, str(pathlib.Path(__file__).resolve().parents[1]))
 from rig import answer, cluster, connect, verdict
 
 with cluster(nodes=1, routers=1) as c:
