@@ -11,9 +11,10 @@ import (
 )
 
 // A standby cancels the queries that hold up its replay for too long. But a backend that is sending to a client which does not read takes no cancel.
+// The startup process shows no wait between its cancels.
 const evictSQL = `WITH backends AS (SELECT * FROM pg_stat_get_activity(NULL))
 	SELECT pg_terminate_backend(pid) FROM backends WHERE wait_event = 'ClientWrite' AND backend_type = 'client backend'
-		AND EXISTS (SELECT FROM backends WHERE backend_type = 'startup' AND (wait_event_type IN ('Lock', 'BufferPin') OR wait_event ^@ 'RecoveryConflict'))
+		AND EXISTS (SELECT FROM backends WHERE backend_type = 'startup' AND (wait_event_type IN ('Lock', 'BufferPin') OR wait_event ^@ 'RecoveryConflict') IS NOT FALSE)
 		AND (SELECT setting::bigint BETWEEN 0 AND $1 FROM pg_settings WHERE name = 'max_standby_streaming_delay')`
 
 // freeReplay ends such backends, until the standby is promoted.

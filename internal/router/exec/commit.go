@@ -47,6 +47,9 @@ func (x *Executor) CommitWrites() error {
 	}
 	var buf [4]*txn.Participant
 	voters, wrote, err := tx.Voters(buf[:0])
+	if err == nil && (wrote || x.Deferral.Any()) {
+		err = tx.KeepReads(voters)
+	}
 	if err != nil {
 		return err
 	}

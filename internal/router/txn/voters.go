@@ -8,6 +8,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"cleave/internal/pg/sqlstate"
 	"cleave/internal/pg/wire"
 	"cleave/internal/sql/analyze"
 	"cleave/internal/sql/catalog"
@@ -30,6 +31,8 @@ type Effects struct {
 	written     []*catalog.Relation        // those of Wrote that a plan has shown, as they were named then
 	planned     int64                      // the version of the catalog when it ran its first statement
 	serialReads map[*catalog.Relation]bool // what it has read under SERIALIZABLE
+
+	readUnder *store.Grant // at its first read of a table, if its store has a State.Replicated
 
 	declared bool     // it has run DECLARE ... WITH HOLD
 	queried  bool     // it has run a query of the client's
@@ -66,6 +69,9 @@ func with(tables []string, table string) []string {
 // NoteUse records what a statement may do to a participant.
 func (tx *Tx) NoteUse(p *Participant, plan *analyze.Plan) {
 	p.planned, p.DrewNothing = cmp.Or(p.planned, tx.View.Catalog.Version), false
+	if g := p.Store.Last(); p.readUnder == nil && g != nil && g.State.Replicated != "" && (len(plan.Reads) > 0 || plan.Opaque) {
+		p.readUnder = g
+	}
 	for _, rel := range plan.Writes {
 		p.NoteTable(rel)
 		p.noteDeferred(rel)
@@ -133,6 +139,23 @@ func (tx *Tx) FindWriters() error {
 		return nil
 	}
 	return cmp.Or(tx.askIfWritten(last), asking.Wait())
+}
+
+// KeepReads comes before a commit that writes. In an external store a signal can make a commit show before the standbys have it,
+// and what the transaction has read of that must not be lost while its write elsewhere stays. A voter's own commit sees to that.
+func (tx *Tx) KeepReads(voters []*Participant) error {
+	for _, p := range tx.participants {
+		if p.readUnder != nil && !slices.Contains(voters, p) {
+			ctx, cancel := context.WithTimeout(tx.ctx, store.HoldLimit)
+			g, err := p.Store.Refresh(ctx)
+			cancel()
+			if err != nil || g.Run() != p.readUnder.Run() {
+				return cmp.Or(tx.Interruption(), error(sqlstate.Errorf(sqlstate.Retry,
+					"store %s has lost its primary or its standbys, and perhaps a row that the transaction has read", p.Store.Name)))
+			}
+		}
+	}
+	return nil
 }
 
 // askIfWritten needs no lease, since a store that says no has nothing to lose.

@@ -21,6 +21,9 @@ DECLARE
     lost    record;
 BEGIN
     PERFORM pg_advisory_xact_lock(hashtextextended('cleave slots', 0));
+    PERFORM pg_copy_logical_replication_slot(slot_name, 'cleave_keeper', false, 'pgoutput') FROM (SELECT slot_name FROM pg_replication_slots
+        WHERE database = current_database() AND wal_status <> 'lost' AND confirmed_flush_lsn IS NOT NULL ORDER BY confirmed_flush_lsn LIMIT 1) furthest_behind
+    WHERE (SELECT every(slot_name <> 'cleave_keeper') AND count(*) < current_setting('max_replication_slots')::int FROM pg_replication_slots);
     FOR lost IN SELECT s.*, own.confirmed_flush_lsn AS own, own.active, keeper.confirmed_flush_lsn <= confirmed AS reachable FROM cleave.slots s
         LEFT JOIN pg_replication_slots own ON own.slot_name = name
         LEFT JOIN pg_replication_slots keeper ON keeper.slot_name = 'cleave_keeper' AND keeper.wal_status <> 'lost'

@@ -29,6 +29,7 @@ with tempfile.TemporaryDirectory() as points:
     os.environ["CLEAVE_CRASHPOINTS"] = points
     with cluster(nodes=1, routers=1) as c:
         make_logical(c)
+        c("dev", "stop", "mover-2", "--dir", c.dir)
         first, second = c.primary("shared")["dsn"], c.primary("s1")["dsn"]
         conn, direct = connect(c.routers()[0]), connect(first)
         conn.execute("CREATE TABLE orders (id int PRIMARY KEY); CREATE TABLE log (note text); CREATE SCHEMA sales CREATE TABLE lines (id int PRIMARY KEY)")

@@ -33,6 +33,7 @@ with cluster("shared", nodes=1, routers=1) as c, plain(settings="-c max_prepared
         "an old parent": ("INSERT INTO other VALUES (1)", "INSERT INTO bottom VALUES (1)"),
         "a new parent": ("INSERT INTO middle VALUES (7)", "INSERT INTO bottom VALUES (7)"),
         "a new parent, in one snapshot": ("INSERT INTO middle VALUES (8)", "BEGIN ISOLATION LEVEL REPEATABLE READ; INSERT INTO bottom VALUES (8); COMMIT"),
+        "a row that was read": ("INSERT INTO other VALUES (5)", "BEGIN; SELECT max(n) FROM other; INSERT INTO top VALUES (5); COMMIT"),
         "a changed key": ("UPDATE middle SET top = NULL WHERE id = 2", "DELETE FROM top WHERE id = 1"),
     }
     with busy(dsn, "SELECT count(*) FROM middle", "SELECT count(*) FROM bottom"):

@@ -19,6 +19,8 @@ with cluster("shared") as c:
     dsn, other = c.routers()
     writer, reader = connect(other), connect(dsn)
     writer.execute("CREATE TABLE t (id int)")
+    if HOW == "quiet":
+        writer = connect(c.primary("shared")["dsn"], options="-c log_min_messages=error")
     with busy(dsn, "SELECT count(*) FROM t"):
         kill = "SELECT pg_cancel_backend(pid) FROM pg_stat_activity WHERE wait_event = 'SyncRep' AND usename = 'app'"
         if HOW == "kill":
