@@ -94,7 +94,7 @@ func (t *Turn) Carry(ctx context.Context, to *store.Store, name string) error {
 	}
 	for _, slot := range slots {
 		if firstCopy.MatchString(slot) {
-			return refusal("a subscriber is making its first copy, by slot %s; ask again when that slot has gone", slot)
+			return fmt.Errorf("waiting for a subscriber's first copy; drop slot %s if none is under way", slot)
 		}
 	}
 	target, err := withSlots(ctx, to)

@@ -68,11 +68,12 @@ func (p *Process) tendSlots(ctx context.Context, step func(*pgx.Conn) error) {
 	}
 }
 
-// makeKeeperSQL replaces one that is lost with a copy of the slot that is furthest behind.
-const makeKeeperSQL = `SELECT pg_drop_replication_slot(slot_name) FROM pg_replication_slots WHERE slot_name = '` + keeper + `' AND wal_status = 'lost';
-	SELECT coalesce(pg_copy_logical_replication_slot((SELECT slot_name FROM pg_replication_slots WHERE database = current_database()
-			AND wal_status <> 'lost' AND confirmed_flush_lsn IS NOT NULL ORDER BY confirmed_flush_lsn LIMIT 1), '` + keeper + `', false, 'pgoutput'),
-		pg_create_logical_replication_slot('` + keeper + `', 'pgoutput')) WHERE NOT EXISTS (SELECT` + fromKeeper + `)`
+// cleave.keep_slots makes a missing keeper as a copy of the slot that is furthest behind. So a new one is needed only if there is none.
+const (
+	dropLostSQL   = `SELECT pg_drop_replication_slot(slot_name) FROM pg_replication_slots WHERE slot_name = '` + keeper + `' AND wal_status = 'lost'`
+	makeKeeperSQL = `SELECT pg_create_logical_replication_slot('` + keeper + `', 'pgoutput')
+		WHERE NOT EXISTS (SELECT FROM pg_replication_slots WHERE database = current_database() AND wal_status <> 'lost')`
+)
 
 const floorSQL = `SELECT confirmed::text FROM cleave.slots WHERE name = '` + keeper + `'`
 
@@ -81,7 +82,7 @@ func (p *Process) leadSlots() {
 	var floors []string
 	var advanced time.Time
 	p.tendSlots(p.exited, func(conn *pgx.Conn) error {
-		for _, sql := range []string{makeKeeperSQL, `SELECT cleave.keep_slots()`} {
+		for _, sql := range []string{dropLostSQL, makeKeeperSQL, `SELECT cleave.keep_slots()`} {
 			if _, err := conn.Exec(p.exited, sql); err != nil {
 				return err
 			}

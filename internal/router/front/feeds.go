@@ -23,7 +23,9 @@ import (
 
 const (
 	storeSetting = "cleave.store"
-	feedName     = "cleave feed" // begins the application_name by which cleave.keep_slots knows such a reader
+	feedName     = "cleave feed" // begins such a reader's application_name
+
+	feedMark = `DO $$ BEGIN PERFORM pg_catalog.pg_try_advisory_lock_shared(1668050461, 0); END $$` // cleave.keep_slots knows it by either, since a client may undo one
 
 	feedChunk, feedChunks = 64 << 10, 128          // what is read ahead
 	feedPace              = 100 * time.Millisecond // of confirmations in a stream that keeps up, since a reader may be sent each as an event
@@ -115,7 +117,16 @@ func (f *feed) dial(at *store.Store, params map[string]string) (*wire.Conn, erro
 	if target.TLSConfig != nil { // so that a node judges it as a direct client
 		target.TLSConfig.GetClientCertificate = nil
 	}
-	return wire.DialWith(ctx, &target.Config, f.Login, params)
+	conn, err := wire.DialWith(ctx, &target.Config, f.Login, params)
+	if err != nil {
+		return nil, err
+	}
+	conn.QueueSimple(feedMark)
+	if _, err := conn.Receive(nil, nil); err != nil {
+		conn.Close()
+		return nil, err
+	}
+	return conn, nil
 }
 
 // confirm returns once all that the primary has said so far would outlast it, and its slots too if those are asked for.

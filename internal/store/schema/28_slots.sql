@@ -50,11 +50,13 @@ BEGIN
     END LOOP;
     horizon := pg_current_wal_flush_lsn(); -- a slot that is not listed below begins later
     WITH listed AS MATERIALIZED (
-        SELECT r.*, application_name FROM pg_replication_slots r LEFT JOIN pg_stat_replication ON pid = active_pid
+        SELECT r.*, CASE WHEN application_name ^@ 'cleave feed' THEN true WHEN pid IS NOT NULL
+            THEN pid IN (SELECT l.pid FROM pg_locks l WHERE locktype = 'advisory' AND classid = 1668050461) END AS marked
+        FROM pg_replication_slots r LEFT JOIN pg_stat_replication ON pid = active_pid
         WHERE database = current_database() AND NOT temporary AND NOT two_phase AND wal_status <> 'lost' AND slot_name <> 'cleave_keeper'
     ), noted AS (
         INSERT INTO cleave.slots AS old
-        SELECT slot_name, plugin, confirmed_flush_lsn, present, application_name ^@ 'cleave feed' OR slot_name ^@ 'cleave_feed_', confirmed_flush_lsn
+        SELECT slot_name, plugin, confirmed_flush_lsn, present, marked OR slot_name ^@ 'cleave_feed_', confirmed_flush_lsn
         FROM listed WHERE confirmed_flush_lsn IS NOT NULL
         UNION ALL
         SELECT 'cleave_keeper', 'pgoutput', least(horizon, min(coalesce(confirmed_flush_lsn, restart_lsn))), present, NULL, NULL FROM listed

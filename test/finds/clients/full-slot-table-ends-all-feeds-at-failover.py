@@ -14,7 +14,7 @@ with logical("shared") as c:
         made += 1
     if CONTROL:
         app.execute("SELECT pg_drop_replication_slot('reader1')")
-    time.sleep(3)
+    connect(dsn, options="--cleave.store=shared")  # which has the slots noted
     print(made, "slots; warnings:", c.status()["warnings"])
     c("switchover", "shared")
     time.sleep(15)
