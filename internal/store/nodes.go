@@ -28,7 +28,6 @@ func DescribeNodes(sc config.Store) string {
 type nodeList struct {
 	mu      sync.Mutex
 	named   []string
-	heard   map[string][]string // each node's addresses, as nodes have given them
 	configs []*pgxpool.Config
 }
 
@@ -38,24 +37,21 @@ func (l *nodeList) all() []*pgxpool.Config {
 	return l.configs
 }
 
-// learnNodes starts to follow the nodes that the cluster file did not name, and those that have moved. The first address that is
-// heard for a named node is taken to be the file's, since a process may reach it by another.
+// learnNodes starts to follow the nodes that the cluster file did not name, and those that have moved. A node that gives
+// other addresses for most has its own way to reach them, and tells of no move.
 func (s *Store) learnNodes(setting string) {
 	s.nodes.mu.Lock()
 	defer s.nodes.mu.Unlock()
-	if s.nodes.heard == nil {
-		s.nodes.heard = map[string][]string{}
-	}
-	for described := range strings.SplitSeq(setting, ",") {
+	all := strings.Split(setting, ",")
+	unknown := slices.DeleteFunc(slices.Clone(all), func(described string) bool {
+		return slices.ContainsFunc(s.nodes.configs, func(node *pgxpool.Config) bool { return strings.HasSuffix(described, "="+addrOf(node.ConnConfig)) })
+	})
+	for _, described := range unknown {
 		name, addr, ok := strings.Cut(described, "=")
-		known := s.nodes.heard[name]
-		if !ok || s.External || slices.Contains(known, addr) {
+		if !ok || s.External || slices.Contains(s.nodes.named, name) && len(unknown) > len(all)/2 {
 			continue
 		}
-		if s.nodes.heard[name] = append(known, addr); known == nil && slices.Contains(s.nodes.named, name) ||
-			slices.ContainsFunc(s.nodes.configs, func(node *pgxpool.Config) bool { return addrOf(node.ConnConfig) == addr }) {
-			continue
-		}
+		s.nodes.named = append(s.nodes.named, name)
 		configs, err := nodeConfigs(s.set.cluster, config.Store{Nodes: []config.Node{{Postgres: addr}}})
 		slog.Info("a store has a node that is not in this process's cluster file", "store", s.Name, "node", name, "addr", addr, "error", err)
 		for _, node := range configs {

@@ -5,7 +5,6 @@ Breaks F1 (every event once) and docs/feeds.md (the command says what the reader
 Cause: feed.slotsSQL takes PostgreSQL's short-lived slot pg_N_sync_N_N for a reader, and Resume gives it a successor even though it has gone by then.
 CONTROL=1 lets the first copy end before the flip."""
 import re
-import subprocess
 import time
 
 from feedkit import logical, until
