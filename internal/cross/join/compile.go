@@ -25,9 +25,10 @@ type plan struct {
 	home      int
 	listTypes []uint32
 	usesClock bool
-	admit     []wire.Query // fail a session that may not use it
-	alike     []wire.Query // are true as long as the caller may read the tables of the views that it has inlined
-	fetches   []*fetch     // by scan; nil for one that is not fetched
+	admit     []wire.Query      // fail a session that may not use it
+	alike     []wire.Query      // are true as long as the caller may read the tables of the views that it has inlined
+	fetches   []*fetch          // by scan; nil for one that is not fetched
+	openings  map[int]statement // of their cursors on the cut, by store
 	steps     int
 	rows      float64                 // that the fetches are expected to have
 	sizes     atomic.Pointer[[]int64] // of the fetches in its last run

@@ -193,21 +193,21 @@ func (c *compiler) asOwner(view *scan, cursor, sql string, slots []slot) stateme
 	tree, err := parseStatement(sql)
 	c.fail(err)
 	var values []string
-	for _, cast := range find[*pg.TypeCast](tree) {
-		if cast.Arg.GetParamRef() != nil {
-			value, err := analyze.PrintExpression(&pg.Node{Node: &pg.Node_TypeCast{TypeCast: cast}})
-			c.fail(err)
-			values = append(values, "cleave.exact_text("+value+")")
-			text := fmt.Sprintf("$1[%d]", len(values))
-			if _, typ, _ := strings.Cut(value, "::"); cast.TypeName.ArrayBounds != nil {
-				text = exactValue(text, typ)
-			}
-			cast.Arg, err = analyze.ParseExpression(text)
-			c.fail(err)
+	for _, cast := range paramCasts(tree) {
+		value := c.printCast(cast)
+		values = append(values, "cleave.exact_text("+value+")")
+		text := fmt.Sprintf("$1[%d]", len(values))
+		if _, typ, _ := strings.Cut(value, "::"); cast.TypeName.ArrayBounds != nil {
+			text = exactValue(text, typ)
 		}
+		cast.Arg, err = analyze.ParseExpression(text)
+		c.fail(err)
 	}
 	sql, err = analyze.Print(tree)
 	c.fail(err)
+	if cursor == "" {
+		sql = "SELECT cleave.value_of(" + literal.Text(sql) + ", $1)"
+	}
 	return c.statement(fmt.Sprintf("SELECT cleave.read_as(%s, %s, %s, %s, ARRAY[%s]::pg_catalog.text[])",
 		c.param(tokenParam, "pg_catalog.text"), literal.Text(view.table.Owner), literal.Text(cursor), literal.Text(sql),
 		strings.Join(values, ", ")), slots...)

@@ -8,17 +8,14 @@ import (
 	"errors"
 	"slices"
 	"strconv"
-	"sync/atomic"
 
 	"github.com/jackc/pgx/v5/pgtype"
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
 	"golang.org/x/sync/errgroup"
 
-	"cleave/internal/commit/xact"
 	"cleave/internal/pg/sqlstate"
 	"cleave/internal/pg/wire"
-	"cleave/internal/sql/catalog"
 )
 
 const (
@@ -226,58 +223,6 @@ func (r *runner) account(p *plan, step int) (fits bool, _ error) {
 	return fits, nil
 }
 
-// declare takes each fetch's snapshot, by opening its cursor.
-func (r *runner) declare(ctx context.Context, p *plan) error {
-	pipelines := r.closings(p, 0)
-	snapshots := map[int][][]string{} // by store
-	for _, f := range p.fetches {
-		if f.onCut {
-			snapshots[f.store] = append(snapshots[f.store], r.tablesOf(f))
-		}
-	}
-	var torn atomic.Bool
-	for store, tables := range snapshots {
-		to, list := pipelineTo(pipelines, store), wire.Text(xact.ListUngated(slices.Concat(tables...)))
-		var before [][][]byte
-		if len(tables) > 1 {
-			to.add(list, func(result wire.Result) error { before = result.Rows; return nil })
-		}
-		for scan, f := range p.fetches {
-			if f.onCut && f.store == store {
-				to.add(r.bind(f.query, &r.fetched[scan]), nil)
-			}
-		}
-		if len(tables) > 1 {
-			to.add(list, func(result wire.Result) error {
-				changed := xact.CommittedBetween(before, result.Rows)
-				if len(slices.DeleteFunc(tables, func(read []string) bool { return xact.MaskOf(read)&changed == 0 })) > 1 {
-					torn.Store(true)
-				}
-				return nil
-			})
-		}
-	}
-	if r.steadyOpen = r.scansSteady(p); r.steadyOpen {
-		pipelineTo(pipelines, p.home).add(r.declareSteady(p), nil)
-	}
-	err := r.send(ctx, pipelines)
-	if r.declared = err == nil; r.declared && torn.Load() {
-		return xact.ErrUngated
-	}
-	return err
-}
-
-// tablesOf returns all that a fetch may read.
-func (r *runner) tablesOf(f *fetch) (tables []string) {
-	if t := f.table; t != nil && t.HasRows() && !t.RowSecurity && (t.Children == nil || t.Kind == catalog.PartitionedTable) {
-		return []string{t.Root.Qualified}
-	}
-	for _, rel := range r.Statement.Reads {
-		tables = append(tables, rel.Qualified)
-	}
-	return tables
-}
-
 // closings returns the pipelines that close the cursors of a cut that is of no use, from one step on.
 func (r *runner) closings(p *plan, step int) map[int]*pipeline {
 	pipelines := map[int]*pipeline{}
@@ -361,12 +306,7 @@ func (r *runner) bind(s statement, run *fetching) wire.Query {
 			add(r.Query.ParamFormats[i], value)
 		}
 	}
-	number := func(n int64) []byte { return strconv.AppendInt(nil, n, 10) }
-	run = cmp.Or(run, &fetching{})
-	for _, value := range [extras][]byte{
-		clockParam: r.clock, factorParam: number(int64(r.factor)), budgetParam: number(int64(r.Limit) - r.spent),
-		listParam: strconv.AppendBool(nil, run.lists), allowanceParam: number(run.allowance), tokenParam: []byte(r.Token), turnParam: []byte(run.turn), proofParam: []byte(run.proof),
-	} {
+	for _, value := range r.extrasOf(cmp.Or(run, &fetching{})) {
 		add(textFormat, value)
 	}
 	for _, slot := range s.slots {
@@ -375,6 +315,14 @@ func (r *runner) bind(s statement, run *fetching) wire.Query {
 		q.Once = q.Once || len(array) > planAfresh
 	}
 	return q
+}
+
+func (r *runner) extrasOf(run *fetching) [extras][]byte {
+	number := func(n int64) []byte { return strconv.AppendInt(nil, n, 10) }
+	return [extras][]byte{
+		clockParam: r.clock, factorParam: number(int64(r.factor)), budgetParam: number(int64(r.Limit) - r.spent),
+		listParam: strconv.AppendBool(nil, run.lists), allowanceParam: number(run.allowance), tokenParam: []byte(r.Token), turnParam: []byte(run.turn), proofParam: []byte(run.proof),
+	}
 }
 
 // pipeline is the queries for one store, each with what to do with its result.

@@ -128,6 +128,7 @@ func (c *compiler) writeFetches(p *plan) {
 			c.addFetch(p, s, c.tableFetch(s))
 		}
 	}
+	c.writeOpenings(p)
 }
 
 func (c *compiler) addFetch(p *plan, s *scan, f *fetch) {
@@ -165,7 +166,7 @@ func (c *compiler) tableFetch(s *scan) *fetch {
 	case s.within != nil:
 		c.seal(f, s, query, &slots)
 	case f.onCut:
-		f.cursor, f.query = s.cursor(), c.statement(s.declare(c.fetchSQL(s, query, s.fetchedVersions()...)))
+		f.cursor, f.query = s.cursor(), c.statement("SELECT "+c.opening(s.cursor(), c.fetchSQL(s, query, s.fetchedVersions()...)))
 	default:
 		sql := c.fetchSQL(s, query)
 		f.query = c.statement(sql, slots...)

@@ -3,6 +3,7 @@ package join
 import (
 	"context"
 	"errors"
+	"fmt"
 	"slices"
 	"strings"
 
@@ -19,10 +20,7 @@ import (
 // makes no difference if the tables which they read have not changed. So before it uses any fetched row, the statement proves that:
 // by a digest of those tables on the cut and under its own snapshot, or by finding that another transaction has kept their writers out.
 
-const (
-	steadyCursor   = "cleave_join_steady"
-	expectSteadily = `SELECT cleave.expect_steady($1, $2, $3)`
-)
+const steadyCursor = "cleave_join_steady"
 
 // steadiness is what a plan must prove.
 type steadiness struct {
@@ -124,28 +122,19 @@ func (r *runner) holdSteady(ctx context.Context, p *plan) {
 	}
 }
 
-// scansSteady says whether the proof is a digest, which has a cursor on the cut.
-func (r *runner) scansSteady(p *plan) bool { return p.steady != nil && r.holder == "" }
-
-func (r *runner) expectation(p *plan, sql string) wire.Query {
-	q := wire.Text(sql, r.Token, literal.Array(p.steady.tables), r.holder)
-	if r.holder == "" {
-		q.Params[2] = nil
-	}
-	return q
-}
-
-func (r *runner) declareSteady(p *plan) wire.Query {
-	return r.expectation(p, "DECLARE "+steadyCursor+" NO SCROLL CURSOR FOR "+expectSteadily)
+// steadyOpening opens the digest's cursor on the cut.
+func (c *compiler) steadyOpening(p *plan) string {
+	return fmt.Sprintf("cleave.open_cursor('%s', 'SELECT cleave.expect_steady($1[1], $1[2]::pg_catalog.text[], NULL)', ARRAY[%s, %s])",
+		steadyCursor, c.param(tokenParam, "pg_catalog.text"), literal.Text(literal.Array(p.steady.tables)))
 }
 
 // expectSteady follows the fetches.
 func (r *runner) expectSteady(p *plan, to *pipeline) {
 	if r.holder != "" {
-		to.add(r.expectation(p, expectSteadily), nil)
-		return
+		to.add(wire.Text(`SELECT cleave.expect_steady($1, $2, $3)`, r.Token, literal.Array(p.steady.tables), r.holder), nil)
+	} else {
+		to.add(wire.Query{SQL: "FETCH " + steadyCursor, Once: true}, nil)
 	}
-	to.add(wire.Query{SQL: "FETCH " + steadyCursor, Once: true}, nil)
 	to.add(wire.Text("CLOSE "+steadyCursor), nil)
 	r.steadyOpen = false
 }

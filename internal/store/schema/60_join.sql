@@ -218,7 +218,7 @@ $$;
 -- Opens a cursor with the privileges and row security of a view's owner. With no cursor, it returns the query's value.
 -- Partitions are not pruned, as that would evaluate a policy's current_user before the cursor is read.
 CREATE FUNCTION cleave.read_as(given text, role name, cursor_name text, query text, arguments text[], OUT value text)
-LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp SET enable_partition_pruning = off AS $$
+LANGUAGE plpgsql STABLE SECURITY DEFINER SET search_path = pg_catalog, pg_temp SET enable_partition_pruning = off AS $$
 BEGIN
     PERFORM cleave.require_token(given);
     EXECUTE format('SELECT cleave.%I($1, $2, $3)', 'read_as_' || md5(role)) INTO value USING nullif(cursor_name, '')::refcursor, query, arguments;

@@ -33,7 +33,7 @@ BEGIN
         PERFORM cleave.run_own_ddl(CASE WHEN r.role IS NULL THEN format('DROP FUNCTION cleave.%I', r.name) ELSE format(
             'CREATE FUNCTION cleave.%1$I%2$s LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS %3$L; '
             'REVOKE ALL ON FUNCTION cleave.%1$I FROM PUBLIC; ALTER FUNCTION cleave.%1$I OWNER TO %4$I', r.name,
-            CASE r.job WHEN 'read' THEN '(c refcursor, query text, arguments text[], OUT value text)' ELSE '(c refcursor, query text, arguments jsonb[], OUT value text[]) STABLE' END,
+            CASE r.job WHEN 'read' THEN '(c refcursor, query text, arguments text[], OUT value text) STABLE' ELSE '(c refcursor, query text, arguments jsonb[], OUT value text[]) STABLE' END,
             format($body$
             BEGIN
                 IF current_user OPERATOR(pg_catalog.<>) %L THEN
