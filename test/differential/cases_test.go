@@ -131,6 +131,9 @@ func TestChosenStatements(t *testing.T) {
 			[]int64{1, 2, 3, 4}, "paid", 1e9).Scan(&n))
 		assert.Equal(t, 3, n)
 	})
+	t.Run("the isolation level", func(*testing.T) {
+		p.inEachMode(func() { p.same(`SELECT DISTINCT current_setting('transaction_isolation') FROM orders, secrets`) })
+	})
 	t.Run("long lists", func(t *testing.T) { testLongLists(t, p) })
 	t.Run("values that their domains would not take", func(t *testing.T) { testDomains(t, p) })
 	t.Run("a difference is noticed", func(t *testing.T) {

@@ -271,7 +271,7 @@ func (a *across) rewrite(r *state.Request) (home int, query wire.Query, err erro
 
 // hasOneSnapshot says whether a statement cannot tell REPEATABLE READ from READ COMMITTED.
 func hasOneSnapshot(p *analyze.Plan) bool {
-	return !p.MayWrite && !p.Advisory && len(p.Locks)+len(p.Rereads) == 0
+	return !p.MayWrite && !p.Advisory && len(p.Locks)+len(p.Rereads) == 0 && !p.State.AsksIsolation
 }
 
 // takeSnapshots makes a statement that is a whole transaction REPEATABLE READ.

@@ -24,6 +24,7 @@ type State struct {
 	ComputesRead    bool     // it or a function reads a setting by a computed name
 	AsksServer      bool     // it calls a built-in function that may describe the server
 	AsksSetting     bool     // it reads some setting, perhaps in a view, default or policy
+	AsksIsolation   bool     // that setting is transaction_isolation
 
 	Statements  []string // how the names begin of the prepared statements that its functions may use
 	CursorNames []string // of the cursors that its functions may use by a constant; "" if one catches the lack of a cursor
@@ -248,6 +249,7 @@ func (a *analysis) stateInCall(s scope, function string, first *pg.Node) {
 	case "current_setting":
 		name, ok := a.constant(s, first)
 		a.readsSetting(name)
+		l.AsksIsolation = l.AsksIsolation || strings.EqualFold(name, "transaction_isolation")
 		l.ComputesRead = l.ComputesRead || !ok && first != nil
 	case "pg_database_size", "pg_cancel_backend", "pg_terminate_backend":
 		l.Facts = l.Facts || own
