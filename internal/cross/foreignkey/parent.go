@@ -16,6 +16,7 @@ import (
 type removal struct {
 	keyorder.Event
 	relation string // the OID, in the parent's store, of the first one's table or partition
+	settings string // that they were removed under, if those were watched
 	old      []string
 	new      []string            // nil for deletes
 	involved map[string]struct{} // both lists, for updates
@@ -50,15 +51,15 @@ type removals struct {
 	open []*removal // those that may yet grow
 }
 
-func (rs *removals) add(key *catalog.ForeignKey, relation, old string, updated []byte) {
+func (rs *removals) add(key *catalog.ForeignKey, settings, relation, old string, updated []byte) {
 	event := keyorder.Event{Key: key, Cause: keyorder.ParentUpdated}
 	if updated == nil {
 		event.Cause = keyorder.ParentDeleted
 	}
 	i := slices.IndexFunc(rs.open, func(r *removal) bool { return r.Event == event })
-	if i < 0 || !rs.open[i].accepts(relation, old, updated) {
+	if i < 0 || rs.open[i].settings != settings || !rs.open[i].accepts(relation, old, updated) {
 		rs.open = slices.DeleteFunc(rs.open, func(r *removal) bool { return r.Key == key || keyorder.Meet(r.Event, event) })
-		r := &removal{Event: event, relation: relation, involved: map[string]struct{}{}}
+		r := &removal{Event: event, relation: relation, settings: settings, involved: map[string]struct{}{}}
 		i, rs.open, rs.runs = len(rs.open), append(rs.open, r), append(rs.runs, r)
 	}
 	rs.open[i].add(old, updated)
@@ -70,7 +71,7 @@ func (e *Enforcer) takeChanges(ctx context.Context, table *catalog.Relation) err
 	var taken removals
 	for after := "0"; ; {
 		rows, err := e.exec(ctx, table, Lock, wire.Text(
-			`SELECT seq, stand_in, relation, old_key, new_key, moving FROM cleave.take_key_changes($1, $2, $3)`,
+			`SELECT seq, stand_in, relation, old_key, new_key, moving, settings FROM cleave.take_key_changes($1, $2, $3)`,
 			e.prober.token(), after, strconv.Itoa(batch)))
 		if err == nil {
 			err = e.addRemovals(&taken, rows)
@@ -105,7 +106,7 @@ func (e *Enforcer) addRemovals(to *removals, rows [][][]byte) error {
 			return errKeyChanged()
 		}
 		if skipped := isTrue(row[5]); !skipped { // by a trigger
-			to.add(key, string(row[2]), string(row[3]), row[4])
+			to.add(key, string(row[6]), string(row[2]), string(row[3]), row[4])
 		}
 	}
 	return nil
@@ -157,7 +158,7 @@ func (e *Enforcer) act(ctx context.Context, r *removal) error {
 	for _, token := range r.old {
 		delete(e.functions.removed[key.StandInID], token)
 	}
-	if _, err := e.exec(ctx, key.Child, access, e.call(key, "exclude", r.old), act); err != nil {
+	if _, err := e.exec(ctx, key.Child, access, append([]wire.Query{e.call(key, "exclude", r.old)}, e.underSettings(r.settings, act)...)...); err != nil {
 		return err
 	}
 	if unseen, _, err := e.unseenChild(ctx, key, r.old); err != nil || unseen != "" {

@@ -33,7 +33,10 @@ func (x *Executor) Cascade(p *txn.Participant, table *catalog.Relation, access f
 	if len(homes) > 1 {
 		return sqlstate.Errorf(sqlstate.Unsupported, "a cascade to %s fires triggers that use both store %s and store %s", table, homes[0].Name, homes[1].Name)
 	}
-	if err := cmp.Or(x.guardRecalls(r), x.Tx.AwaitBarrier(p, r.Plan)); err != nil {
+	if err := cmp.Or(x.RefuseUnseenTemporary(r), x.RefuseTemporaryElsewhere(r), x.Keeper.RefuseMissedSettings(r), x.guardRecalls(r)); err != nil {
+		return err
+	}
+	if err := x.Tx.AwaitBarrier(p, r.Plan); err != nil {
 		return err
 	}
 	x.NoteUse(p, r)
@@ -67,7 +70,9 @@ func (x *Executor) runAction(p *txn.Participant, r *state.Request, queries []wir
 		return err
 	}
 	defer func(last *txn.Participant, outplanned bool) { x.Tx.Last, x.Attempt.Outplanned = last, outplanned }(x.Tx.Last, x.Attempt.Outplanned)
-	x.QueueAhead(p, r)
+	if x.QueueAhead(p, r); x.Attempt.Plan != nil {
+		x.noteDefines(p, x.Attempt.Plan) // whose SET clauses the action may run under
+	}
 	for i := range queries {
 		p.Conn().QueueSilent(&queries[i])
 	}

@@ -1,6 +1,7 @@
 package exec
 
 import (
+	"cleave/internal/cross/foreignkey"
 	"cleave/internal/pg/sqlstate"
 	"cleave/internal/pg/wire"
 	"cleave/internal/router/sequences"
@@ -18,19 +19,26 @@ func (x *Executor) queueUnseen(p *txn.Participant, r *state.Request) {
 		p.Conn().PlannedFor = x.PID
 		p.Conn().QueueSilent(&discardPlans)
 	}
+	if r.Notes && (r.State.Calls || r.SessionState) && (r.Opaque || len(r.Changes) > 0) {
+		p.Conn().QueueSilent(new(foreignkey.WatchSettings(x.Tx.View.Catalog)))
+	}
 	if r.State.Discards || r.State.FreeSQL && state.Mentions(r, analyze.DiscardsSequences) {
 		x.Sequences.MissPending()
 		x.Sequences.Miss(sequences.AnyDraw)
 	}
-	for _, name := range r.State.Defines {
-		if !settings.IsPrivateSetting(name) {
-			p.Conn().MayDefine(name)
-			x.Keeper.Define(name)
-		}
-	}
+	x.noteDefines(p, r.Plan)
 	for _, action := range r.State.Cascades {
 		if sequences.Draws(action.Plan) {
 			x.Sequences.Miss(action.Plan)
+		}
+	}
+}
+
+func (x *Executor) noteDefines(p *txn.Participant, plan *analyze.Plan) {
+	for _, name := range plan.State.Defines {
+		if !settings.IsPrivateSetting(name) {
+			p.Conn().MayDefine(name)
+			x.Keeper.Define(name)
 		}
 	}
 }

@@ -24,7 +24,8 @@ CREATE UNLOGGED TABLE cleave.key_changes (
     relation oid     NOT NULL,
     old_key  text    NOT NULL,
     new_key  text,                             -- NULL for a delete
-    moving   boolean NOT NULL DEFAULT false    -- an update that has begun, and may turn into a delete and an insert
+    moving   boolean NOT NULL DEFAULT false,   -- an update that has begun, and may turn into a delete and an insert
+    settings text                              -- see cleave.watched_settings
 ) WITH (vacuum_truncate = false);
 -- A standby that is promoted soon after an unlogged sequence was created finds it zeroed ("bad magic number").
 ALTER SEQUENCE cleave.key_changes_seq_seq SET LOGGED;

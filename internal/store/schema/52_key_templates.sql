@@ -82,8 +82,8 @@ BEGIN
             CASE WHEN is_now IS NULL AND count(*) > 0 THEN pg_partition_root(TG_RELID) ELSE TG_RELID END
         INTO is_now, source FROM begun;
     END IF;
-    INSERT INTO cleave.key_changes (stand_in, relation, old_key, new_key, moving)
-    VALUES ({id}, source, was, is_now, TG_WHEN = 'BEFORE') RETURNING seq INTO change;
+    INSERT INTO cleave.key_changes (stand_in, relation, old_key, new_key, moving, settings)
+    VALUES ({id}, source, was, is_now, TG_WHEN = 'BEFORE', current_setting('cleave.key_settings', true)) RETURNING seq INTO change;
     IF TG_OP = 'DELETE' AND is_now IS NOT NULL THEN
         PERFORM set_config('cleave.key_{id}_moved', pg_trigger_depth() || ' ' || change, true);
     END IF;
@@ -92,12 +92,15 @@ BEGIN
     RETURN NEW;
 END $body$;
 
--- The function above runs as cleave's superuser, so this one fires just before it, and notes the role that fires both.
+-- The function above runs as cleave's superuser, so this one fires just before it, and notes the role and settings that fire both.
 -- A trigger's condition cannot tell: within a cascade it is evaluated as the table's owner.
 CREATE OR REPLACE FUNCTION cleave.key_{id}_note_remover() RETURNS trigger LANGUAGE plpgsql AS $body$
 DECLARE
     unused pg_catalog.text := pg_catalog.set_config('cleave.key_remover', current_user, true);
 BEGIN
+    IF pg_catalog.current_setting('cleave.key_watch', true) OPERATOR(pg_catalog.<>) '' THEN
+        unused := pg_catalog.set_config('cleave.key_settings', cleave.watched_settings(), true);
+    END IF;
     RETURN NULL;
 END $body$;
 $template$;

@@ -1,0 +1,1 @@
+ALTER TABLE cleave.key_changes ADD settings text;
