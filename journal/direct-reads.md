@@ -41,7 +41,7 @@ every table on such a method, beside a run with a plain alias of the heap:
 Three more tests print the handler's name, and about 22 fail in both runs, which lacked the suite's C library. Hence `cleave.open_before_detach`.
 
 **Only a store that does not own a table gives it the method,** so no live table runs the handler, and `pgstattuple` and `amcheck`, which insist on the heap, go on working.
-Changing it takes a lock for each table, which does not belong in a stall. So the handler admits everyone to a group that is open, and the mover puts both stores right after the flip.
+The hand-over [gives it to the old copy](bugs/direct-copy-is-stale-until-the-flip-returns.md). The handler admits everyone to a group that is open, so the mover takes it off the new owner's tables after the flip.
 
 **Wrong guesses.** Decoding was first recognised in a PL/pgSQL function, which passed the plain tests. But each of its queries sets the active snapshot's command id, and in decoding that is the
 historic snapshot itself. After a `TRUNCATE` and an insert in one transaction, every slot stopped for good with `could not map filenode`. The one query of an SQL function sets nothing.

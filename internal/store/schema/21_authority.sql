@@ -175,7 +175,7 @@ BEGIN
         RETURN NULL;
     END IF;
     direct := EXISTS (SELECT FROM cleave.direct_clients()); -- each look at the locks takes over a millisecond
-    PERFORM CASE WHEN direct THEN cleave.evict_readers(grp) END, cleave.depart(grp);
+    PERFORM CASE WHEN direct THEN cleave.evict_readers(grp) END, cleave.depart(grp), cleave.switch_methods(grp, true);
     UPDATE cleave.authority SET state = 'handed', sequences = CASE WHEN direct OR cleave.any_stays() THEN cleave.close_sequences(grp) ELSE cleave.sequence_values(grp) END
     WHERE group_id = grp RETURNING sequences INTO a.sequences;
     PERFORM cleave.touch();
@@ -187,7 +187,7 @@ CREATE FUNCTION cleave.rehearse_flip(grp int) RETURNS void LANGUAGE plpgsql
 SET search_path = pg_catalog, pg_temp SET plan_cache_mode = force_generic_plan SET jit = off AS $$
 BEGIN
     PERFORM FROM cleave.lockers(grp);
-    PERFORM cleave.is_drawn_from(grp, '{}'), cleave.depart(-1);
+    PERFORM cleave.is_drawn_from(grp, '{}'), cleave.depart(-1), cleave.switch_methods(-1, true);
     RAISE SQLSTATE 'CL021';
 EXCEPTION WHEN SQLSTATE 'CL021' THEN
     NULL;
@@ -272,7 +272,7 @@ BEGIN
         PERFORM cleave.set_sequence(seqrelid, (value ->> 0)::bigint, (value ->> 1)::boolean) FROM jsonb_each(a.sequences),
             LATERAL (SELECT * FROM pg_sequence WHERE seqrelid = to_regclass(key) OFFSET 0) q
         WHERE cleave.epoch(grp) < 0 AND pg_sequence_last_value(seqrelid) = CASE WHEN seqincrement > 0 THEN seqmax ELSE seqmin END;
-        PERFORM cleave.reopen(grp);
+        PERFORM cleave.switch_methods(grp, false), cleave.reopen(grp);
         PERFORM cleave.date_departure(grp);
     END IF;
 END $$;

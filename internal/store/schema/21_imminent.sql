@@ -8,7 +8,7 @@ CREATE FUNCTION cleave.foretell(grp int) RETURNS void LANGUAGE plpgsql SET searc
 BEGIN
     INSERT INTO cleave.imminent SELECT grp, epoch, clock_timestamp() FROM cleave.authority WHERE group_id = grp
     ON CONFLICT (group_id) DO UPDATE SET epoch = excluded.epoch, at = excluded.at;
-    PERFORM cleave.guard_nextval(), cleave.guard_last_values();
+    PERFORM cleave.guard_nextval(), cleave.guard_last_values(), cleave.provide_guard_methods(ARRAY(SELECT relation FROM cleave.placed WHERE group_id = grp));
 END $$;
 
 -- Undoes that once no flip has been asked for in a while.

@@ -1,6 +1,5 @@
 #!/usr/bin/python3
-# Expected to fail.
-"""Once the new owner has taken a write, no direct client of the old store reads the table. The movers are paused just after the take-over.
+"""Once the new owner has taken a write, no direct client of the old store reads the table. The mover is paused just after the take-over.
 CONTROL=1 lets the flip return first."""
 import contextlib
 import os

@@ -32,6 +32,20 @@ BEGIN
     PERFORM cleave.guard_sizes();
 END $$;
 
+CREATE FUNCTION cleave.provide_guard_methods(tables oid[]) RETURNS void LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
+BEGIN
+    PERFORM cleave.add_guard_method(relam) FROM (
+        SELECT relam FROM pg_class WHERE oid = ANY (tables) AND relkind IN ('r', 'm') EXCEPT SELECT unnest(ARRAY[guard, original]) FROM cleave.guard_methods) m;
+END $$;
+
+-- Gives a group's tables those methods as it is handed over, or their own again. It waits for no lock, and leaves any rest to cleave.guard_direct_reads.
+CREATE FUNCTION cleave.switch_methods(grp int, guarded boolean) RETURNS void LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp SET jit = off AS $$
+BEGIN
+    UPDATE pg_class c SET relam = CASE WHEN guarded THEN guard ELSE original END FROM cleave.guard_methods
+    WHERE relam IN (guard, original) AND c.ctid = ANY (ARRAY(SELECT ctid FROM pg_class
+        WHERE oid = ANY (ARRAY(SELECT relation::oid FROM cleave.placed WHERE group_id = grp)) AND relkind IN ('r', 'm') FOR UPDATE SKIP LOCKED));
+END $$;
+
 -- A backend keeps the handler's answer until the table's definition changes. So this writes a decoy for each table: a foreign key's row
 -- whose removal, by cleave_own_forget, is such a change. Writing it in two steps is none. No other transaction ever sees one.
 CREATE FUNCTION cleave.plant_decoys(tables oid[]) RETURNS tid[] LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
@@ -137,6 +151,7 @@ LANGUAGE sql STABLE SET search_path = pg_catalog, pg_temp SET jit = off SET enab
     FROM (SELECT *, cleave.owns(group_id) AS owned FROM cleave.placements_in(scope) WHERE kind <> 'p' OFFSET 0) p
     WHERE CASE
         WHEN kind <> 'S' THEN owned = ((SELECT relam FROM pg_class WHERE oid = relation) = ANY (ARRAY(SELECT guard FROM cleave.guard_methods)))
+            OR NOT owned AND NOT EXISTS (SELECT FROM pg_class c JOIN pg_am a ON a.oid = relam WHERE c.oid = to_regclass('cleave.tripwire') AND amname = 'cleave_tripwire')
         ELSE (SELECT min(stxname::text) FROM pg_statistic_ext WHERE stxrelid = relation)
             IS DISTINCT FROM CASE WHEN NOT owned THEN format('sequence_%s_%s', relation::oid, group_id) END END
 $$;
@@ -195,7 +210,7 @@ BEGIN
         UPDATE pg_class SET relam = original FROM cleave.guard_methods
         WHERE oid = ANY (ARRAY[rel::oid, (SELECT reltoastrelid FROM pg_class WHERE oid = rel)]) AND relam = guard;
     ELSIF wanted.kind <> 'S' THEN
-        PERFORM cleave.add_guard_method(relam) FROM pg_class WHERE oid = rel AND relam NOT IN (SELECT original FROM cleave.guard_methods);
+        PERFORM cleave.provide_guard_methods(ARRAY[rel]);
         UPDATE pg_class SET relam = guard FROM cleave.guard_methods WHERE oid = rel AND relam = original;
     ELSIF wanted.kind = 'S' THEN
         PERFORM cleave.hush_capture(true);
@@ -219,5 +234,5 @@ BEGIN
     PERFORM cleave.guard_last_values() WHERE cleave.has_body('pg_sequence_last_value(regclass)');
 END $$;
 
-REVOKE ALL ON FUNCTION cleave.add_guard_method, cleave.plant_decoys, cleave.admit_once, cleave.locked_placeholders, cleave.admit_direct_open,
+REVOKE ALL ON FUNCTION cleave.add_guard_method, cleave.provide_guard_methods, cleave.switch_methods, cleave.plant_decoys, cleave.admit_once, cleave.locked_placeholders, cleave.admit_direct_open,
     cleave.is_upkeep, cleave.guard_last_values, cleave.swap_sequence_data, cleave.renew_direct_guards, cleave.misguarded, cleave.guard_direct_reads FROM PUBLIC;
