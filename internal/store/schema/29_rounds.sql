@@ -7,7 +7,7 @@ CREATE UNLOGGED TABLE cleave.rounds (heads boolean NOT NULL) WITH (vacuum_trunca
 
 -- Returns the number of the transaction's next command that writes.
 CREATE FUNCTION cleave.mark_round(heads boolean) RETURNS bigint LANGUAGE plpgsql SECURITY DEFINER
-SET search_path = pg_catalog, pg_temp SET enable_seqscan = off AS $$
+SET search_path = pg_catalog, pg_temp SET enable_seqscan = off SET jit = off AS $$
 DECLARE
     place   tid;
     command bigint;
