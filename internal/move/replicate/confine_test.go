@@ -46,7 +46,7 @@ var spyingTables = map[string]string{
 	"domain in a key's composite": `CREATE DOMAIN d AS int CHECK (spy.peek(VALUE) IS NOT NULL); CREATE TYPE c AS (d d);
 		CREATE TABLE t (k int, v int, c c DEFAULT ROW(1), PRIMARY KEY (k, c))`,
 	"cast to an enum": `CREATE TYPE e AS ENUM ('a'); CREATE FUNCTION e(text) RETURNS e RETURN CASE spy.peek(length($1)) WHEN 1 THEN 'a'::e END;
-		CREATE CAST (text AS e) WITH FUNCTION e; CREATE TABLE t (k int, v int, e e DEFAULT 'a', PRIMARY KEY (k, e))`,
+		CREATE CAST (text AS e) WITH FUNCTION e; CREATE TABLE t (k int, v int CHECK (spy.peek(v) IS NOT NULL), e e DEFAULT 'a', PRIMARY KEY (k, e))`,
 	"forced policy": `CREATE TABLE t (k int PRIMARY KEY, v int CHECK (spy.peek(v) IS NOT NULL));
 		ALTER TABLE t ENABLE ROW LEVEL SECURITY, FORCE ROW LEVEL SECURITY`,
 	"privileges given up": `CREATE TABLE t (k int PRIMARY KEY, v int CHECK (spy.peek(v) IS NOT NULL)); REVOKE DELETE ON t FROM team`,

@@ -58,11 +58,11 @@ CREATE FUNCTION cleave.notice_ddl() RETURNS event_trigger LANGUAGE plpgsql SECUR
 DECLARE
     object text;
     stack  text;
+    of_copy boolean := CASE WHEN nullif(current_setting('cleave.actor', true), '')::jsonb ->> 'role' NOT IN (session_user, current_user)
+        THEN cleave.call_stack() ~ 'function cleave\.(as_owner|maintain)\(' ELSE false END;
 BEGIN
-    IF (CASE WHEN nullif(current_setting('cleave.actor', true), '')::jsonb ->> 'role' NOT IN (session_user, current_user) THEN cleave.call_stack() ~ 'function cleave\.(as_owner|maintain)\(' END) THEN
-        PERFORM cleave.doom('55000', format('a check, index or domain of a moving table has run %s', TG_TAG), 'That would reach one store only. Run it in a trigger.');
-    ELSIF TG_TAG IN ('REFRESH MATERIALIZED VIEW', 'REINDEX') OR cleave.is_relay()
-        OR current_setting('application_name') = 'cleave' AND pg_has_role(session_user, current_user, 'MEMBER') AND NOT cleave.is_broadcast()
+    IF NOT of_copy AND (TG_TAG IN ('REFRESH MATERIALIZED VIEW', 'REINDEX') OR cleave.is_relay()
+        OR current_setting('application_name') = 'cleave' AND pg_has_role(session_user, current_user, 'MEMBER') AND NOT cleave.is_broadcast())
     THEN
         RETURN;
     END IF;
@@ -84,6 +84,8 @@ BEGIN
             PERFORM cleave.require_no_temporary_heir(ARRAY(SELECT inhparent FROM pg_event_trigger_ddl_commands() JOIN pg_inherits ON inhrelid = objid));
         END IF;
         RETURN;
+    ELSIF of_copy THEN
+        PERFORM cleave.doom('55000', format('a check, index or domain of a moving table has run %s', TG_TAG), 'That would reach one store only. Run it in a trigger.');
     END IF;
     PERFORM cleave.require_owning_team();
     -- Once for a transaction.
