@@ -88,7 +88,8 @@ func (d *Runner) runOn(p *txn.Participant, r *state.Request) (string, error) {
 	case r.Kind == analyze.DDL:
 		return d.broadcastAlone(p, r)
 	}
-	return d.executor.RunSelfCommitting(p, r)
+	tag, err := d.executor.RunSelfCommitting(p, r)
+	return tag, explainCollision(err)
 }
 
 // runUntilItWaits takes a statement that works concurrently as far as its first commit, and no further. It then waits for

@@ -38,12 +38,18 @@ BEGIN
         SELECT relam FROM pg_class WHERE oid = ANY (tables) AND relkind IN ('r', 'm') EXCEPT SELECT unnest(ARRAY[guard, original]) FROM cleave.guard_methods) m;
 END $$;
 
--- Gives a group's tables those methods as it is handed over, or their own again. It waits for no lock, and leaves any rest to cleave.guard_direct_reads.
+-- Gives a group's tables those methods as it is handed over, or their own again. Its locks keep out a rewrite or a GRANT, which would fail on
+-- those rows, and admit autovacuum. It waits for none, and leaves any rest to cleave.guard_direct_reads.
 CREATE FUNCTION cleave.switch_methods(grp int, guarded boolean) RETURNS void LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp SET jit = off AS $$
+DECLARE
+    relations oid[] := ARRAY(SELECT relation FROM cleave.placed WHERE group_id = grp);
 BEGIN
+    EXECUTE (SELECT concat('LOCK cleave.catalog_turns IN SHARE MODE NOWAIT;', 'LOCK ' || string_agg('ONLY ' || oid::regclass, ', ') || ' IN ROW EXCLUSIVE MODE NOWAIT')
+        FROM pg_class WHERE oid = ANY (relations) AND relkind = 'r');
     UPDATE pg_class c SET relam = CASE WHEN guarded THEN guard ELSE original END FROM cleave.guard_methods
-    WHERE relam IN (guard, original) AND c.ctid = ANY (ARRAY(SELECT ctid FROM pg_class
-        WHERE oid = ANY (ARRAY(SELECT relation::oid FROM cleave.placed WHERE group_id = grp)) AND relkind IN ('r', 'm') FOR UPDATE SKIP LOCKED));
+    WHERE relam IN (guard, original) AND c.ctid = ANY (ARRAY(SELECT ctid FROM pg_class WHERE oid = ANY (relations) AND relkind IN ('r', 'm') FOR UPDATE SKIP LOCKED));
+EXCEPTION WHEN lock_not_available OR out_of_memory THEN
+    NULL;
 END $$;
 
 -- A backend keeps the handler's answer until the table's definition changes. So this writes a decoy for each table: a foreign key's row
