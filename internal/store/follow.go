@@ -303,6 +303,9 @@ func (s *Store) publish(ctx context.Context, node *pgxpool.Config, started time.
 	if last != nil && last.sent.After(next.sent) {
 		return ErrDeposed // a late answer from before the failover
 	}
+	if last.Valid() && last.node != node && last.started.Equal(started) {
+		return errStandby // the primary, under a second address
+	}
 	next.Since = time.Now()
 	if last != nil && last.node == node && last.started.Equal(started) && last.ctx.Err() == nil {
 		if next.Primary = last.Primary; last.Valid() {
