@@ -199,6 +199,7 @@ func (s *session) abort() {
 		s.beginBlock(kept)
 		tx.LostSavepoints = lost
 	}
-	s.Tx.Revealed(nil)                         // an error tells the client something too, such as that a key is taken
-	tx.Failed, tx.Deadline = true, time.Time{} // any error stops PostgreSQL's timers
+	s.Tx.Revealed(nil) // an error tells the client something too, such as that a key is taken
+	s.StopTimers()
+	tx.Failed = true
 }

@@ -201,7 +201,7 @@ func (k *Keeper) RiskSettings(p *txn.Participant, r *state.Request) {
 	c := k.changed.Of(p)
 	c.unknown, c.unread, c.opaque = true, true, c.opaque || r.Opaque
 	c.resets = c.resets || r.State.Resets || state.Mentions(r, resetting)
-	k.changed.Of(p).note(k.settingNames(r)...)
+	k.changed.Of(p).note(append(namedByCalls(r), k.settingNames(r)...)...)
 	k.noteObscure(p, r)
 	forgetDeallocated(p, r)
 }
@@ -244,8 +244,10 @@ func (k *Keeper) LearnSettings(r *state.Request, leftovers wire.Query, take func
 	if err := take(results[1].Rows[0]); err != nil {
 		return err
 	}
+	named := namedByCalls(r)
 	for _, q := range pool.Assignments(found, true) {
-		tx.Record(state.Logged{Query: q, Origin: &state.Setter{By: p, Name: string(q.Params[0]), Value: string(q.Params[1])}}, p)
+		name := string(q.Params[0])
+		tx.Record(state.Logged{Query: q, Origin: &state.Setter{By: p, Name: name, Value: string(q.Params[1]), Named: slices.Contains(named, name)}}, p)
 	}
 	if string(results[2].Rows[0][0]) == "on" {
 		tx.Record(state.Logged{Query: wire.Query{SQL: `SET TRANSACTION READ ONLY`}, Mode: true}, p)
@@ -448,11 +450,4 @@ func (k *Keeper) AdoptSettings(values map[string]string) error {
 		}
 		return err
 	})
-}
-
-// RiskCascade comes before a foreign key's action that may change settings.
-func (k *Keeper) RiskCascade(p *txn.Participant, action *analyze.Plan) {
-	c := k.changed.Of(p)
-	k.Tx.ChangedSettings, k.Tx.SettingsLast, c.unknown, c.unread, c.opaque = true, true, true, true, c.opaque || action.Opaque
-	c.note(slices.Concat(action.Settings, k.Tx.View.Catalog.Settings)...)
 }

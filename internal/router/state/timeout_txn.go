@@ -28,6 +28,16 @@ func (s *Session) StartTimer() {
 	}
 }
 
+// StopTimers follows an error, which has stopped only its own store's. The rollback that must come gives the setting back, and starts none.
+func (s *Session) StopTimers() {
+	for _, p := range s.Tx.Begun() {
+		if !s.Tx.Deadline.IsZero() && p.Conn().TxStatus == 'T' {
+			_, _ = s.Tx.Exec(p, wire.Query{SQL: "SET LOCAL " + TransactionTimeout + " = 0"}) // the rollback meets a failure again
+		}
+	}
+	s.Tx.Deadline = time.Time{}
+}
+
 // TimeLeft returns how long the transaction, or the one that is about to begin, may still take, or 0 if there is no limit.
 func (s *Session) TimeLeft() time.Duration {
 	switch limit := s.Env.Timeouts.Transaction; {

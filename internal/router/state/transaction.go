@@ -93,6 +93,7 @@ type Setter struct {
 	Name  string // empty for RESET ALL
 	Sure  bool   // it is a SET or RESET. Any other was only seen after a statement, and may be local or no change at all.
 	Value string // that was seen
+	Named bool   // by a set_config for the session, in the statement's select list
 }
 
 // Subscription is a LISTEN or UNLISTEN, which takes effect when its transaction commits.

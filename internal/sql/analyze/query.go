@@ -36,6 +36,7 @@ type analysis struct {
 	readsClass     bool // its own text reads pg_class
 	hidesSettings  bool // a function or view reads pg_settings
 	namesSource    bool // some code names one of its columns that differ on a pooled connection
+	passesSource   bool // a view or function returns those
 	readsSettings  bool // its own text reads pg_settings
 	listsSequences bool // it reads pg_sequences
 	oids           catalogOIDs

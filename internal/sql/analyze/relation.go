@@ -24,7 +24,7 @@ func (a *analysis) read(s scope, r *catalog.Relation, lock bool) {
 	case r.Kind == catalog.Sequence:
 		add(&p.Sequences, r)
 	case r.Kind == catalog.View:
-		a.seesPIDs = a.seesPIDs || hidesPIDs(r.Query)
+		a.seesPIDs, a.passesSource = a.seesPIDs || hidesPIDs(r.Query), a.passesSource || passesSource(r)
 		a.depend(s, r.Query, lock)
 	case !s.own && !lock && a.isReference(r):
 	case r.HasRows():

@@ -156,6 +156,7 @@ func (a *analysis) stateInFunction(f *catalog.Function) {
 	l.HidesLack = l.HidesLack || f.CatchesUndefined()
 	l.Handles = l.Handles || anyHandler.MatchString(f.Source)
 	l.Volatile = l.Volatile || f.Volatile
+	a.passesSource = a.passesSource || strings.HasSuffix(f.Result, "pg_settings")
 	l.Sorted = l.Sorted || f.Builtin && sorted.MatchString(f.Name) || !f.Builtin && f.Volatile && f.Language == "c" && f.Result != "trigger" && !unsorted.MatchString(f.Name)
 	l.Calls = l.Calls || !f.Builtin && (f.Language == "sql" || f.Language == "plpgsql")
 	switch {
@@ -199,7 +200,7 @@ func (a *analysis) stateInStatement(tree *pg.Node) {
 		a.plan.Time.Words = slices.ContainsFunc(Find[*pg.A_Const](tree), func(n *pg.A_Const) bool { return HasTimeWord(n.GetSval().GetSval()) })
 	}
 	l.Facts = l.Facts || a.readsSettings && a.plan.Kind != DDL && (mayRead(tree, "source") || mayRead(tree, "reset_val"))
-	l.HidesSource = a.hidesSettings && a.namesSource && a.plan.Kind != DDL
+	l.HidesSource = a.hidesSettings && (a.namesSource || a.passesSource && mayRead(tree, "source")) && a.plan.Kind != DDL
 	l.SetsLocally = a.onlySetsLocally(tree.GetSelectStmt())
 	l.Folds = l.Folds || a.folds()
 	if a.plan.Kind != DDL {
@@ -269,6 +270,11 @@ func (a *analysis) relationFact(s scope, function string, of *pg.Node) {
 	} else if name != "tg_relid" {
 		l.HiddenFact = function
 	}
+}
+
+func passesSource(view *catalog.Relation) bool {
+	return (view.Column("source") != nil || view.Column("reset_val") != nil) &&
+		slices.ContainsFunc(view.Query.Reads, func(r *catalog.Relation) bool { return r.System && r.Name == "pg_settings" })
 }
 
 func (a *analysis) readsSetting(name string) {

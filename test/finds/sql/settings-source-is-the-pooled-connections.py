@@ -1,5 +1,4 @@
 #!/usr/bin/python3
-# Expected to fail.
 """pg_settings.source misses a set_config that leaves a value as it was, and under * in a view it describes the pooled connection. Breaks T1."""
 from pair import pair
 from rig import answer, connect
