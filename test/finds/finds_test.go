@@ -129,7 +129,7 @@ func TestAnswers(t *testing.T) { runAll(t, false) }
 func TestWaits(t *testing.T) { runAll(t, true) }
 
 func TestKnownIssuesAreTheOpenScripts(t *testing.T) {
-	known, err := os.ReadFile("../../docs/known-issues.md")
+	known, err := os.ReadFile("../../README.md")
 	require.NoError(t, err)
 	for _, s := range scripts(t) {
 		assert.Equal(t, s.open(), strings.Contains(string(known), s.path), "%s must be among the known issues if, and only if, it is expected to fail", s.path)
