@@ -5,7 +5,6 @@ import (
 	"encoding/binary"
 	"maps"
 	"slices"
-	"sync"
 	"sync/atomic"
 	"time"
 
@@ -41,7 +40,6 @@ type horizon struct {
 const (
 	horizonEvery = 50 * time.Millisecond
 	maxHorizons  = 64
-	horizonLife  = 500 * time.Millisecond // well within the time for which the queue remembers a row
 )
 
 func (sc *scout) noteHorizon(h horizon) {
@@ -67,29 +65,6 @@ func (sc *scout) ended(t queue.Trace, now time.Time) time.Time {
 		sc.outsiders, sc.quietSince = t.Outsiders, now
 	}
 	return slices.MinFunc([]time.Time{sc.quietSince, sc.settled(t.Last, now)}, time.Time.Compare)
-}
-
-// lookAhead says whether a ticket's first ids must wait for horizons of the tables that it is likely to update further rows of.
-// It then asks again. Otherwise such a row could seem to have changed since those ids were drawn, and it would have to draw twice.
-func (s *Service) lookAhead(now time.Time, c *call) bool {
-	if c.Want != queue.Ticket || !c.More || c.Ticketed || c.lookedAhead {
-		return false
-	}
-	var looks sync.WaitGroup
-	for _, f := range c.Into {
-		sc := s.tables[shape.RowName(f.Store, f.Relation, nil)]
-		if sc != nil && (sc.horizons == nil || now.Sub(sc.horizons[len(sc.horizons)-1].at) > horizonLife) {
-			c.lookedAhead = true
-			looks.Go(func() { sc.look(nil, false) })
-		}
-	}
-	if c.lookedAhead {
-		go func() {
-			looks.Wait()
-			s.post(func(now time.Time) { s.ask(now, c) })
-		}()
-	}
-	return c.lookedAhead
 }
 
 // means is how the table's last update was rehearsed.

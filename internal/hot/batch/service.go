@@ -109,8 +109,6 @@ type call struct {
 	done    chan struct{}
 	reply   Reply
 	err     error
-
-	lookedAhead bool
 }
 
 // NewService returns a Service that works until the stores are closed.
@@ -276,9 +274,6 @@ func (s *Service) ask(now time.Time, c *call) {
 	if c.caller.Err() != nil || s.calls[c.Txn] != nil || s.abandoned.Contains(c.Txn) {
 		c.reply.Verdict = queue.Withdrawn
 		close(c.done)
-		return
-	}
-	if s.lookAhead(now, c) {
 		return
 	}
 	if s.callers[c.caller] == nil {

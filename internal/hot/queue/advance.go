@@ -25,8 +25,7 @@ type advance struct {
 	tables   map[string]*roaming
 	ticketed map[string]bool // what hasTickets has found since the last ticket
 	scouts   []string
-	hurried  bool   // one of those is for a request that is not Patient
-	more     uint64 // the stamp of the earliest ticket that may yet name further rows
+	hurried  bool // one of those is for a request that is not Patient
 	waiting  bool
 
 	unbatched int    // members
@@ -75,9 +74,6 @@ func (q *Queue) Advance(now time.Time) (actions []Action, waiting bool) {
 // survey comes before the walk.
 func (a *advance) survey() {
 	for _, t := range a.line {
-		if k := t.ticket; k != nil && k.more && k.first != 0 && k.holds() && t.Want != Commit && a.awaitsMore(t) && (a.more == 0 || k.first < a.more) {
-			a.more = k.first
-		}
 		if t.roams != nil {
 			a.noteRoamer(t)
 		}

@@ -316,9 +316,6 @@ func (r *row) learn(now time.Time, b *Batch, o Outcome, alone bool) {
 		r.observe(found, now)
 		r.foundFree(now)
 	}
-	if b.Careful { // it drew long after its stamp
-		r.strayed = now
-	}
 	if o.Decided && known {
 		r.version, r.known = left, true
 	} else if o.Doubt {

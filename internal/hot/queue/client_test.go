@@ -12,20 +12,19 @@ import (
 type client struct {
 	*actor
 	history
-	sim               *sim
-	id                ID
-	late              bool
-	falters           bool
-	ticketed          bool
-	covered           []string
-	drew              bool
-	turns             int
-	inHand            [sequences][]int
-	hidden            []givenID
-	fires, firesAhead []string // its trigger draws from sequence 1, or does nothing
-	claims            []string
-	version           uint32
-	found             []uint32
+	sim      *sim
+	id       ID
+	late     bool
+	falters  bool
+	ticketed bool
+	covered  []string
+	drew     bool
+	turns    int
+	hidden   []givenID
+	fires    []string // its trigger draws from sequence 1, or does nothing
+	claims   []string
+	version  uint32
+	found    []uint32
 
 	asked, granted time.Time // of a holder, by the queue's clock
 }
@@ -34,37 +33,32 @@ type client struct {
 var kinds = map[string]func(*client) bool{
 	"blind":  func(c *client) bool { return c.updateSome() && c.commit() },
 	"hidden": func(c *client) bool { return c.updateSome() && c.hide() && c.commit() },
-	"shown":  func(c *client) bool { return c.updateSome() && c.show(0, false) && c.show(1, false) && c.commit() },
+	"shown":  func(c *client) bool { return c.updateSome() && c.show(0, "1") && c.show(1) && c.commit() },
 	"basket": func(c *client) bool {
-		return c.update() && c.show(0, true) && c.update() && c.show(1, true) && c.commit()
+		return c.update() && c.show(0, "1") && c.update() && c.show(1) && c.commit()
 	},
-	"greedy": func(c *client) bool { // it draws more than its habit had reserved
-		return c.update() && c.show(0, false) && c.show(0, false) && c.update() && c.show(1, false) && c.commit()
+	"greedy": func(c *client) bool { // it draws more than its habit had foretold
+		return c.update() && c.show(0) && c.show(0) && c.update() && c.show(1) && c.commit()
 	},
 	"early": func(c *client) bool { return c.updateSome() && c.extend(Request{}, nil) && c.hide() && c.commit() },
 	"rival": func(c *client) bool { // it takes its ticket before it needs ids
-		return c.update() && (c.chance(50) || c.show(0, false)) && c.extend(Request{}, nil) && c.update() && c.extend(Request{}, nil) &&
-			(c.chance(50) || c.show(1, false)) && c.commit()
+		return c.update() && (c.chance(50) || c.show(0)) && c.extend(Request{}, nil) && c.update() && c.extend(Request{}, nil) &&
+			(c.chance(50) || c.show(1)) && c.commit()
 	},
 	"laggard": func(c *client) bool {
-		return c.update() && c.show(0, false) && c.pause(c.about(time.Second)) && c.show(1, false) && c.commit()
+		return c.update() && c.show(0, "1") && c.pause(c.about(time.Second)) && c.show(1) && c.commit()
 	},
 	"branch": func(c *client) bool { return c.updateSome() && c.reserve("0") && c.drawLive(0) && c.commit() },
 	"branches": func(c *client) bool {
 		return c.updateSome() && c.reserve("0", "1") && c.drawLive(0, "1") && c.drawLive(1) && c.commit()
 	},
 	"mixed": func(c *client) bool { // it is shown an id, updates a further row, and then draws for itself
-		c.update()
-		return c.extend(Request{More: true, Later: []string{"1"}}, &[sequences]int{1, 0}) && c.show(0, true) && c.update() &&
-			c.extend(Request{More: true}, nil) && c.drawLive(1) && c.commit()
+		return c.update() && c.show(0, "1") && c.update() && c.extend(Request{}, nil) && c.drawLive(1) && c.commit()
 	},
 	"stray": func(c *client) bool {
 		return c.updateSome() && c.reserve() && c.drawLive(c.rand.IntN(sequences)) && c.commit()
 	},
-	"ledger": func(c *client) bool { return c.updateSome() && c.fire(false) && c.commit() },
-	"outbox": func(c *client) bool {
-		return c.updateSome() && (c.chance(50) || c.extend(Request{}, &[sequences]int{1, 0}) && c.show(0, false)) && c.fire(true) && c.commit()
-	},
+	"ledger": func(c *client) bool { return c.updateSome() && c.fire() && c.commit() },
 	"reader": func(c *client) bool { return c.updateSome() && c.query() && c.hide() && c.commit() },
 	"writer": func(c *client) bool {
 		c.writes = true
@@ -95,21 +89,21 @@ var kinds = map[string]func(*client) bool{
 		return c.hold(false) && c.pause(3*time.Second) && c.work()
 	},
 	"turner": func(c *client) bool {
-		return c.update() && c.show(0, false) && c.hold(false) && c.work()
+		return c.update() && c.show(0) && c.hold(false) && c.work()
 	},
 	"falterer": func(c *client) bool {
 		c.falters = true
-		return c.updateSome() && c.show(0, false) && c.hold(false) && c.use() && (c.chance(80) || c.finish())
+		return c.updateSome() && c.show(0) && c.hold(false) && c.use() && (c.chance(80) || c.finish())
 	},
 	"last": func(c *client) bool {
-		return c.updateSome() && c.show(0, false) && c.show(1, false) && c.hold(true) && c.finish()
+		return c.updateSome() && c.show(0, "1") && c.show(1) && c.hold(true) && c.finish()
 	},
 	"auditor": func(c *client) bool { // its ticket has no ids, and it commits by itself
 		return c.updateSome() && c.extend(Request{}, nil) && c.hold(true) && c.finish()
 	},
 	"sole": func(c *client) bool {
 		return c.update() && c.ask(Request{Want: Hold, Rows: c.rows, Sole: true}, nil).verdict == Granted &&
-			c.pause(c.sim.hop()) && (c.chance(50) && c.hide() || c.show(0, false)) && c.commit()
+			c.pause(c.sim.hop()) && (c.chance(50) && c.hide() || c.show(0)) && c.commit()
 	},
 	"guest": func(c *client) bool { return c.updateSome() && c.visit() && c.finish() },
 	"fickle": func(c *client) bool { // a guest that draws after all
@@ -210,10 +204,8 @@ func (c *client) hide() bool {
 	return true
 }
 
-func (c *client) fire(ahead bool) bool {
-	if c.fires = []string{"1"}; ahead {
-		c.firesAhead = c.fires
-	}
+func (c *client) fire() bool {
+	c.fires = []string{"1"}
 	return true
 }
 
@@ -225,35 +217,35 @@ func (c *client) extend(r Request, draws *[sequences]int) bool {
 		}
 	}
 	call := c.ask(r, draws)
-	if call.verdict == Recheck && c.sim.planted != "old ids are kept" {
-		c.inHand = [sequences][]int{}
-	} else if call.verdict != Granted && call.verdict != Recheck {
+	if call.verdict != Granted {
 		return false
 	}
 	c.ticketed, c.covered, c.drew = true, slices.Clone(c.rows), c.drew || draws != nil
-	for sequence, ids := range call.drawn {
-		c.inHand[sequence] = append(c.inHand[sequence], ids...)
-	}
+	c.take(call)
 	return true
 }
 
-// show gives the client an id. Its first draw reserves one of each sequence.
-func (c *client) show(sequence int, more bool) bool {
-	for len(c.inHand[sequence]) == 0 || len(c.covered) < len(c.rows) {
-		var draws *[sequences]int
-		if !c.drew {
-			draws = &[sequences]int{1, 1}
-		} else if len(c.inHand[sequence]) == 0 {
-			draws = new([sequences]int)
-			draws[sequence] = 1
-		}
-		if !c.extend(Request{More: more}, draws) {
-			return false
+func (c *client) take(call *call) {
+	for sequence, ids := range call.drawn {
+		for _, id := range ids {
+			c.give(sequence, id)
 		}
 	}
-	c.give(sequence, c.inHand[sequence][0])
-	c.inHand[sequence] = c.inHand[sequence][1:]
-	return c.pause(c.sim.hop())
+}
+
+// show gives the client an id. Later are the sequences that it expects to need afterwards.
+func (c *client) show(sequence int, later ...string) bool {
+	var draws [sequences]int
+	if draws[sequence] = 1; !c.drew {
+		return c.extend(Request{Later: later}, &draws) && c.pause(c.sim.hop())
+	}
+	if len(c.covered) < len(c.rows) && !c.extend(Request{}, nil) {
+		return false
+	}
+	c.turns++
+	call := c.ask(Request{Want: Draw, Ticketed: true, Sequences: []string{strconv.Itoa(sequence)}, Later: later}, &draws)
+	c.take(call)
+	return call.verdict == Granted && c.pause(c.sim.hop())
 }
 
 // reserve takes a ticket with no ids, for statements that will draw from these sequences themselves.
@@ -315,8 +307,8 @@ func (c *client) commit() bool {
 		lane = "b"
 	}
 	r := Request{Want: Commit, Rows: c.rows, IDs: hidden != nil, Sequences: hidden, Lane: lane, Ticketed: c.ticketed}
-	if r.IDs = r.IDs || c.firesAhead != nil && !c.drew; c.sim.planted != "the queue hears of no trigger" {
-		r.Fires, r.FiresAhead = c.fires, c.firesAhead
+	if c.sim.planted != "the queue hears of no trigger" {
+		r.Fires = c.fires
 	}
 	if c.writes {
 		r.Does = []string{"table"}

@@ -85,7 +85,6 @@ func (q *Queue) askAsGuest(now time.Time, t *txn) {
 	case t.Want != Hold:
 		q.noteSeries(t.Sequences)
 		q.noteSeries(t.Later)
-		q.noteSeries(t.FiresAhead)
 	case t.Guest:
 	case slices.ContainsFunc(t.visits, hasTicket):
 		q.answer(t, Passed)

@@ -77,7 +77,7 @@ func (r *row) drawnBefore(t *txn) []*txn {
 // letDraw gives a statement its turn at its sequences.
 func (a *advance) letDraw(t *txn) {
 	k := t.ticket
-	if a.more != 0 && a.more < k.first || a.followsDrawer(t, k.rows) {
+	if a.followsDrawer(t, k.rows) {
 		return
 	}
 	if slices.ContainsFunc(k.rows, func(r *row) bool {
@@ -162,7 +162,7 @@ func (q *Queue) noteRequest(k *ticket, r *Request) {
 		k.later = nil
 	}
 	if r.Want == Draw {
-		k.later, k.more = union(slices.Clone(r.Later), r.Sequences), false
+		k.later = union(slices.Clone(r.Later), r.Sequences)
 	}
 }
 

@@ -6,7 +6,6 @@ import "time"
 // those are slow, as on a machine that is short of CPU, a second would run out through no fault of the client's.
 const (
 	ticketTrips  = 32 // a ticket is waited for as long as so many batches take to get ready, one after another
-	moreTrips    = 4  // and for each further row
 	mostPatience = memberPatience / 2
 )
 
@@ -37,9 +36,4 @@ func (p *tempo) recent(now time.Time) time.Duration {
 // patience is how long others wait for a ticket.
 func (p *tempo) patience(now time.Time) time.Duration {
 	return min(max(ticketTrips*p.recent(now), ticketPatience), mostPatience)
-}
-
-// awaitsMore says whether a ticket that is likely to name further rows is still worth waiting for.
-func (a *advance) awaitsMore(t *txn) bool {
-	return a.now.Sub(t.since) < max(morePatience, moreTrips*a.tempo.recent(a.now)) && a.now.Sub(t.ticket.issued) < longHold
 }

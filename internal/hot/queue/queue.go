@@ -16,8 +16,6 @@
 //     has seen are drawn as their batch starts, which is when it is given its place in that order.
 //   - A ticket is passed, and its transaction refused, if a later id, a holder or a foreigner gets to one of its rows
 //     first. A guest does not count. Others wait for it in order to spare it that, within bounds. So do roamers, which cannot name their rows.
-//   - A ticket that is extended to a further row keeps the ids that it has reserved only if no holder or foreigner
-//     has had that row since.
 //
 // A foreigner shows in the row's version, which the queue knows before it grants a ticket, and which each batch
 // compares under the row's lock. One that only locks the row reports to Overtaken, or shows in a Trace.
@@ -31,8 +29,7 @@ import (
 
 // The bounds of waits. None of them is needed for a right answer.
 const (
-	ticketPatience = time.Second           // others wait this long for a ticket's client to commit, unless the stores are slow
-	morePatience   = 50 * time.Millisecond // and this long for it to name each further row
+	ticketPatience = time.Second // others wait this long for a ticket's client to commit, unless the stores are slow
 	holderPatience = 500 * time.Millisecond
 	// A wait here is no edge for a deadlock detector. So a transaction that others may be waiting for gives up.
 	latePatience    = time.Second
@@ -113,11 +110,10 @@ type Request struct {
 	Further bool
 
 	IDs    bool // of Ticket and Commit: it draws ids now
-	More   bool // of Ticket: it is likely to update further rows
 	Counts bool // of Ticket: it asks how many are ahead
 	// Sequences, of Ticket and Draw, are those that it draws from now. Later has those for which it is likely to ask for a Draw.
 	Sequences, Later []string
-	Baton            int64 // of Draw: a lock that it holds in its store until its statement ends
+	Baton            int64 // of Draw: a lock that it holds in its store until its statement ends; 0 if the ids come with the answer
 	// Pioneer, of Ticket, says that nobody is to draw after it. It may draw again, and a rival's id in between would
 	// pass it. Or it may turn holder, and would pass the rival.
 	Pioneer bool
@@ -125,8 +121,8 @@ type Request struct {
 	Lane     string // of Commit: its decider
 	Ticketed bool   // of Commit and Hold: it relies on a ticket
 	Again    bool   // of Commit: an earlier attempt may still hold locks
-	// Fires, of Commit, has the sequences that its triggers draw from in its batch, and FiresAhead those of them that they do before its turn.
-	Fires, FiresAhead []string
+	// Fires, of Commit, has the sequences that its triggers draw from in its batch.
+	Fires []string
 
 	// Of Commit: no batch has one member that Does what another Shuns.
 	Does, Shuns []string
@@ -142,7 +138,7 @@ type Verdict int
 // The verdicts.
 const (
 	Granted   Verdict = iota
-	Recheck           // granted, but another has had the claim; or of a Ticket, that the ids in hand are too old for its new rows
+	Recheck           // granted, but another has had the claim
 	Denied            // no ticket or claim can be had: run the statement
 	Passed            // the ticket no longer holds
 	Impatient         // it has waited as long as it may; nothing was applied
@@ -225,8 +221,7 @@ type Queue struct {
 	released [2]map[string]bool // claims that have lately ended: the newer and the older
 	counted  time.Time          // the crowds
 	swept    time.Time
-	reported time.Time // when Overtaken was last called
-	stamp    uint64    // orders tickets and draws
+	stamp    uint64 // orders tickets and draws
 	passes   uint64
 	grants   uint64    // how many holders have had their rows
 	vacated  uint64    // the pass that follows the last holder's end
@@ -341,7 +336,7 @@ func (q *Queue) release(now time.Time, t *txn) {
 		r.holders, r.seen, r.vacated, q.vacated = without(r.holders, t), now, q.passes+1, q.passes+1
 		if !t.sole && !slices.Contains(t.reported, r) {
 			r.doubt()
-			r.known, r.strayed = false, now
+			r.known = false
 		}
 	}
 	t.held, t.near = nil, false

@@ -38,7 +38,6 @@ type row struct {
 	drawn   uint64            // the latest stamp whose ids have had their turn here
 	drawing []*ticket         // whose statements have their turn at some sequences
 	drawnAt map[string]uint64 // by sequence, the stamp of the last such turn's end
-	strayed time.Time         // until then, someone who had the row may have drawn ids under no stamp
 
 	overload overload
 	served   traffic
@@ -59,10 +58,10 @@ type row struct {
 // traffic counts those who have had a row.
 type traffic struct{ holders, members int }
 
-// row returns a row's state. One that the queue has forgotten may have been anyone's until it was.
+// row returns a row's state.
 func (q *Queue) row(now time.Time, name string) *row {
 	if q.rows[name] == nil {
-		q.rows[name] = &row{name: name, table: q.TableOf(name), strayed: later(q.reported, now.Add(-keptFor))}
+		q.rows[name] = &row{name: name, table: q.TableOf(name)}
 	}
 	return q.rows[name]
 }
@@ -103,12 +102,10 @@ func (q *Queue) Unseen(now time.Time, name string) {
 // Overtaken reports a foreigner who has locked some of the rows that match, perhaps without changing them. It must not
 // commit until the batches that are returned have ended: they have their turn, and would see nothing of it afterwards.
 func (q *Queue) Overtaken(now time.Time, matches func(row string) bool) (turned []*Batch) {
-	q.reported = now
 	for _, r := range q.rows {
 		if !matches(r.name) {
 			continue
 		}
-		r.strayed = now
 		r.strike(now)
 		r.doubt()
 		r.overtake(nil)
@@ -171,7 +168,6 @@ func (r *row) observe(version uint32, settled time.Time) {
 		if r.known {
 			r.strike(settled)
 		}
-		r.strayed = later(r.strayed, settled)
 		r.overtake(nil)
 	}
 	r.version, r.known = version, true

@@ -20,7 +20,7 @@ var saleKinds = map[string]func(*client) bool{
 	},
 	"orm": func(c *client) bool {
 		c.rows = c.basket()
-		return c.show(0, false) && c.hops(8) && c.show(1, false) && c.hops(6) && c.commit()
+		return c.show(0, "1") && c.hops(8) && c.show(1) && c.hops(6) && c.commit()
 	},
 	"amendment": func(c *client) bool {
 		c.rows = c.basket()[c.rand.IntN(2):][:1]

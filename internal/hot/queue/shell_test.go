@@ -127,8 +127,6 @@ type run struct {
 	hidden  map[ID][]givenID
 	turn    Turn
 	outcome Outcome
-	ahead   []*run
-	fired   bool
 }
 
 func (s *sim) start(b *Batch) {
@@ -138,18 +136,12 @@ func (s *sim) start(b *Batch) {
 		r.members = append(r.members, s.calls[id].client)
 		r.rows = union(r.rows, s.calls[id].client.rows)
 	}
-	for _, other := range s.runs {
-		if meet(other.firesUnder(), r.firesUnder()) {
-			r.ahead = append(r.ahead, other)
-		}
-	}
 	if s.runs[b] = r; !b.Careful {
 		r.drawHidden()
 	}
 	s.spawn(func(a *actor) {
 		r.actor = a
 		r.attempt()
-		r.fired = true
 		r.unlock(r.rows)
 		r.sleep(s.hop())
 		s.post(r.report)
@@ -163,33 +155,6 @@ func (r *run) drawHidden() {
 			r.hidden[c.id] = append(r.hidden[c.id], id)
 		}
 	}
-}
-
-func (r *run) firesUnder() (rows []string) {
-	for _, c := range r.members {
-		if c.fires != nil {
-			rows = union(rows, c.rows)
-		}
-	}
-	return rows
-}
-
-func (r *run) fireAhead() {
-	if slices.ContainsFunc(r.members, func(c *client) bool { return c.fires != nil && c.firesAhead == nil }) { // it locks rows in that store
-		return
-	}
-	if r.firesUnder() != nil {
-		r.sleep(r.sim.hop())
-	}
-	for r.sim.planted != "triggers wait for no earlier batch" && slices.ContainsFunc(r.ahead, func(other *run) bool { return !other.fired }) {
-		r.sleep(poll)
-	}
-	for _, c := range r.members {
-		if c.firesAhead != nil {
-			r.hidden[c.id] = append(r.hidden[c.id], givenID{1, r.nextval(1), len(c.rows)})
-		}
-	}
-	r.fired = true
 }
 
 func (r *run) awaitTurn() bool {
@@ -219,7 +184,6 @@ func (r *run) attempt() {
 	if s.planted == "a read is confirmed before the lock" && !r.confirmReads() {
 		return
 	}
-	r.fireAhead()
 	r.sleep(s.takes(3 * time.Millisecond))
 	if len(r.members) == 0 || s.chance(s.failures) && r.fail() || !r.batch.Careful && !r.awaitTurn() || !r.lockRows() {
 		return
@@ -243,7 +207,7 @@ func (r *run) decide() {
 	s.xids++
 	for _, c := range r.members {
 		c.ids = append(c.ids, r.hidden[c.id]...)
-		if c.fires != nil && !r.fired {
+		if c.fires != nil {
 			c.give(1, s.nextval(1))
 		}
 		r.commit(&c.history, s.xids)

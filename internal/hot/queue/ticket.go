@@ -12,11 +12,9 @@ type ticket struct {
 	rows        []*row
 	number      uint64 // the stamp of its issue
 	issued      time.Time
-	first, last uint64    // the stamps of its first and last draw; 0 if it has none
-	drew        time.Time // the oldest ids that its transaction may have in hand; zero if it has none
-	alone       bool      // it is a Pioneer
-	counts      bool      // it keeps a place at a row that runs low
-	more        bool      // it is likely to name further rows
+	first, last uint64 // the stamps of its first and last draw; 0 if it has none
+	alone       bool   // it is a Pioneer
+	counts      bool   // it keeps a place at a row that runs low
 	draws
 
 	passed bool
@@ -82,14 +80,12 @@ func (a *advance) issue(t *txn) {
 	verdict := Granted
 	clear(a.ticketed)
 	for _, r := range t.rows {
-		if t.cover(r); !k.drew.IsZero() && !r.strayed.Before(k.drew) {
-			verdict, k.drew = Recheck, time.Time{}
-		}
+		t.cover(r)
 	}
-	if t.IDs && verdict == Granted {
+	if t.IDs {
 		t.draw(a.now, a.stamp)
 	}
-	if k.more, k.counts = t.More, k.counts || t.Counts; !k.holds() {
+	if k.counts = k.counts || t.Counts; !k.holds() {
 		verdict = Passed
 	}
 	t.Want = nothing
@@ -183,9 +179,7 @@ func (t *txn) draw(now time.Time, stamp uint64) {
 		}
 	}
 	k.handed = union(k.handed, t.Sequences)
-	if t.use(); k.drew.IsZero() {
-		k.drew = now
-	}
+	t.use()
 	if k.alone = t.Pioneer; k.alone {
 		for _, r := range k.rows {
 			r.pioneer = t
@@ -238,7 +232,7 @@ func (t *txn) drawn() uint64 {
 // followsTicket says whether a member would pass a ticket that is worth waiting for.
 func (a *advance) followsTicket(t *txn) bool {
 	mine := t.drawn()
-	return a.more != 0 && a.more < mine && t.ticket != nil || slices.ContainsFunc(t.rows, func(r *row) bool {
+	return slices.ContainsFunc(t.rows, func(r *row) bool {
 		for ; r.skipped < len(r.tickets); r.skipped++ {
 			if other := r.tickets[r.skipped]; other.ticket.first != 0 && a.inForce(other) {
 				if other.ticket.first < mine {

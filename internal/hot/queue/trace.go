@@ -39,7 +39,6 @@ func (r *row) follow(t Trace, version uint32, ended time.Time) bool {
 		if r.known && version == r.version {
 			r.strike(ended)
 		}
-		r.strayed = later(r.strayed, ended)
 		r.overtake(nil)
 	}
 	r.trace = t

@@ -116,7 +116,7 @@ func (s *story) ask(t *testing.T, d *datadriven.TestData, id queue.ID) {
 		return nil
 	}
 	r := queue.Request{
-		Want: wants[d.Cmd], Rows: list("rows"), IDs: d.HasArg("ids"), More: d.HasArg("more"), Pioneer: d.HasArg("pioneer"),
+		Want: wants[d.Cmd], Rows: list("rows"), IDs: d.HasArg("ids"), Pioneer: d.HasArg("pioneer"),
 		Late: d.HasArg("late"), Reader: d.HasArg("reader"), Last: d.HasArg("last"), Sole: d.HasArg("sole"), Further: d.HasArg("further"), Ticketed: d.HasArg("ticketed"), Patient: d.HasArg("patient"),
 	}
 	if r.Want == queue.Roam {

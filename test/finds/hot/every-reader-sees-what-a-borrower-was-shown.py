@@ -6,7 +6,7 @@ import time
 from collections import Counter
 
 import psycopg
-from rig import answer, cluster, connect, verdict
+from crowd import answer, cluster, connect, verdict
 from turns import SCHEMA, TAKE, until
 
 # Each is true, or a duplicate, if the order before turn {0} shows.

@@ -5,7 +5,7 @@ import threading
 import time
 
 import psycopg
-from rig import cluster, connect, verdict
+from crowd import cluster, connect, verdict
 from turns import SCHEMA, TAKE, until
 
 with cluster("shared,s1", nodes=3, routers=2) as c:
