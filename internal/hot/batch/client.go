@@ -19,6 +19,7 @@ import (
 type Client struct {
 	coordinators *rpc.Client
 	own          *Service
+	lapses       store.ByStore[lapse]
 	last         atomic.Uint64
 	unreached    atomic.Pointer[time.Time] // since when no coordinator has reached the stores that were wanted
 }
@@ -47,8 +48,9 @@ type Txn struct {
 	traces []Traced // likewise
 	stays  []queue.Stay
 
-	granted time.Time     // when it was first granted rows to hold
-	had     time.Duration // rows, once it has given them up
+	watches []context.CancelFunc // see watchHolder
+	granted time.Time            // when it was first granted rows to hold
+	had     time.Duration        // rows, once it has given them up
 }
 
 // Held says how long the transaction has had rows to itself, less its waits for further rows, or else its share of its batch's time on them.
@@ -62,7 +64,7 @@ func (t *Txn) Held() time.Duration {
 func (t *Txn) noteGranted(want queue.Want, reply *Reply, waited time.Duration) {
 	switch {
 	case want == queue.Commit:
-		*t = Txn{had: cmp.Or(t.Held(), reply.Share)}
+		t.reset(cmp.Or(t.Held(), reply.Share))
 	case want == queue.Hold && t.granted.IsZero():
 		t.granted = time.Now()
 	case want == queue.Hold:
@@ -94,6 +96,9 @@ func (c *Client) Ask(ctx context.Context, t *Txn, stores []int, r *Request, know
 		if reply, err = c.ask(ctx, *t, stores, r, known); err == nil {
 			if reply.Verdict == queue.Granted {
 				t.noteGranted(r.Want, &reply, time.Since(asked))
+			}
+			if reply.Verdict == queue.Granted && r.Want == queue.Hold {
+				c.watchHolder(t, stores)
 			}
 			return reply, nil
 		}
@@ -184,5 +189,5 @@ func (t *Txn) end(r Request) {
 	if r.Txn, r.End = t.id, true; t.at != nil {
 		t.at.Tell(method, encode(new(r)))
 	}
-	*t = Txn{had: t.Held()}
+	t.reset(t.Held())
 }

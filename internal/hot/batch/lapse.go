@@ -1,0 +1,57 @@
+package batch
+
+import (
+	"context"
+	"slices"
+	"sync"
+	"time"
+
+	"cleave/internal/base/sleep"
+	"cleave/internal/store"
+)
+
+// A router that is cut off from a store may still reach the queue. Its holders would wait for that store with their rows in hand, and all other
+// routers' orders for them. So it gives those rows back. A holder that gets to lock them after all is then a foreigner, as after a lost coordinator.
+
+// lapse is when a store's last grant was first found to have run out.
+type lapse struct {
+	mu    sync.Mutex
+	grant *store.Grant
+	since time.Time
+}
+
+func (c *Client) hasLost(index int) bool {
+	at := c.own.Stores.At(index)
+	g, l := at.Want(), c.lapses.Of(at)
+	if g.Valid() {
+		return false
+	}
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if l.grant != g {
+		l.grant, l.since = g, time.Now()
+	}
+	return time.Since(l.since) > cutOffAfter
+}
+
+// watchHolder follows a grant of rows in some stores, until the transaction leaves the queue.
+func (c *Client) watchHolder(t *Txn, stores []int) {
+	ctx, stop := context.WithCancel(c.own.Stores.Context())
+	t.watches = append(t.watches, stop)
+	go func(holder Txn) {
+		for sleep.For(ctx, reachEvery) {
+			if slices.ContainsFunc(stores, c.hasLost) {
+				holder.End()
+				return
+			}
+		}
+	}(Txn{id: t.id, at: t.at})
+}
+
+// reset leaves only how long the transaction has had its rows.
+func (t *Txn) reset(had time.Duration) {
+	for _, stop := range t.watches {
+		stop()
+	}
+	*t = Txn{had: had}
+}
