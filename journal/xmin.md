@@ -54,4 +54,4 @@ A `DO` block is checked and claims nothing, or one maintenance script would end 
 
 The check follows the statement. So a procedure that commits is also held, beforehand, to the tables that its strings name, and is refused only after its commits for any other. The text of an error is not checked.
 
-An outside reading then found [seven ways past that check](../test/finds/hot/computed-xmin-escapes-the-scan-check.py). They are open.
+An outside reading then found [seven ways past that check](../test/finds/hot/computed-xmin-escapes-the-scan-check.py). [Six are closed](bugs/computed-xmin-escapes-the-scan-check.md).

@@ -2,6 +2,7 @@ package exec
 
 import (
 	"errors"
+	"slices"
 	"strconv"
 
 	"github.com/jackc/pgx/v5/pgconn"
@@ -24,6 +25,7 @@ var countScans = wire.Query{SQL: `SELECT * FROM cleave.scanned_tables()`}
 // scans are a store's counts around a statement.
 type scans struct {
 	in            *txn.Participant
+	of            *state.Request // nil for deferred triggers
 	before, after wire.Result
 	once          bool // it is no stored code, so it leaves no claim for the sake of its next run
 }
@@ -47,7 +49,7 @@ func (x *Executor) queueBeforeScans(p *txn.Participant, r *state.Request) {
 	if !x.computesSQL(p, r) {
 		return
 	}
-	x.scans, x.conns.Of(p).ranComputed = &scans{in: p, once: r.Kind == analyze.Do}, true
+	x.scans, x.conns.Of(p).ranComputed = &scans{in: p, of: r, once: r.Kind == analyze.Do}, true
 	if x.withhold(r); r.Commits && r.Alone { // see queueBeforeUses
 		p.Conn().QueueSilent(&resetCounts)
 	} else {
@@ -81,8 +83,10 @@ func (x *Executor) watchingScans(p *txn.Participant, fire func() error) error {
 // confirmScans takes the outcome of the statement.
 func (x *Executor) confirmScans(err error) error {
 	s := x.scans
-	if x.scans = nil; s == nil || err != nil {
+	if x.scans = nil; s == nil {
 		return err
+	} else if err != nil {
+		return x.confirmError(s, err)
 	}
 	if s.after.Tag == "" {
 		results, err := x.Tx.Exec(s.in, countScans)
@@ -106,6 +110,26 @@ func (x *Executor) confirmScans(err error) error {
 	return nil
 }
 
+// confirmError is for a statement whose counts can no longer be had. An error that its code raises, or that comes of a value, could rest on
+// the xmin of any table that the code names.
+func (x *Executor) confirmError(s *scans, err error) error {
+	if s.of == nil || !sqlstate.IsRefusal(err) || slices.Contains([]string{"0A", "23", "42"}, sqlstate.Of(err)[:2]) {
+		return err
+	}
+	cat, texts := x.Tx.View.Catalog, analyze.Strings(s.of.Query.SQL)
+	for _, name := range s.of.Stored {
+		for _, f := range cat.FunctionsNamed(name) {
+			texts = append(texts, analyze.Strings(f.Source)...)
+		}
+	}
+	for _, table := range slices.DeleteFunc(analyze.TablesNamedIn(cat, texts...), x.Versions.Exempts) {
+		if refusal := x.claim(s.in.Store, table, versions.Seen.Once(true), sharedXmin); refusal != nil {
+			return explainComputed(refusal)
+		}
+	}
+	return err
+}
+
 func countsOf(row [][]byte) (counts [2]int) {
 	for i := range counts {
 		counts[i], _ = strconv.Atoi(string(row[i+1]))
@@ -126,7 +150,7 @@ func (x *Executor) takeAsRead(at *store.Store, table *catalog.Relation, once boo
 
 func explainComputed(err error) error {
 	if e, ok := errors.AsType[*pgconn.PgError](err); ok && e.Code == sqlstate.Unsupported {
-		e.Detail = "The statement has scanned that table, and has dynamic SQL that could name xmin, since its text is computed or comes from a table."
+		e.Detail = "The statement may have scanned that table, and has dynamic SQL that could name xmin, since its text is computed or comes from a table."
 	}
 	return err
 }

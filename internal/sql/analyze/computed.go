@@ -153,8 +153,9 @@ var (
 	givesNoWords = regexp.MustCompile(`^(extract|date_(part|trunc)|now|count|length|floor|ceil|round|nextval|generate_series|md5)$`)
 	placeholder  = regexp.MustCompile(`%(?:(\d+)\$)?-?\d*(.)`)
 
-	beforeTable   = regexp.MustCompile(`(?i)(\b(from|join|into|update|table|truncate|only|of|exists|index|schema|sequence|view|partition|analyze|as|to)\s+(\S+\.)?|\$\d+\)?\.)$`)
-	beforeOperand = regexp.MustCompile(`(?i)(\bdistinct\s+|\b(trim|substring|extract|overlay)\s*\([^)]*)from\s+\S*$`)
+	beforeTable = regexp.MustCompile(`(?i)(\b(from|join|into|update|table|truncate|only|of|exists|index|schema|sequence|view|partition|analyze|as|to)\s+(("[^"]*"|\w+)\.)?|\$\d+\)?\.)$`)
+	// The same words may come before an operand, or end a comment.
+	beforeOperand = regexp.MustCompile(`(?is)((\bdistinct\s+|\b(trim|substring|extract|overlay)\b.*)from|\bsimilar\s+to|--[^\n]*)\s+\S*$`)
 	endsInX       = regexp.MustCompile(`(?i)\bx$`)
 )
 

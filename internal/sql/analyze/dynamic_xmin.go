@@ -25,6 +25,16 @@ func (c *Cache) MayLeadToXmin(texts []string) bool {
 	})
 }
 
+// mayRunText says whether dynamic SQL that is made of some texts could run more, for which a quoted value would be code.
+func (c *Cache) mayRunText(texts []string) bool {
+	all := strings.ToLower(strings.Join(texts, ","))
+	return slices.ContainsFunc(calledName.FindAllStringSubmatch(all, -1), func(m []string) bool {
+		return runsItsText.MatchString(m[1]) || slices.ContainsFunc(c.code()[m[1]].functions, func(f *catalog.Function) bool { return runsDynamicSQL.MatchString(f.Source) })
+	})
+}
+
+var calledName = regexp.MustCompile(`(\w+)"?\s*\(`)
+
 // Strings returns the string constants of a statement, with their quotes.
 func Strings(sql string) []string { return stringsOf(sql) }
 

@@ -69,8 +69,8 @@ func (a *analysis) noteXmin(tree *pg.Node) {
 	l, p := &a.plan.State, a.plan
 	l.ShowsID = l.UsesOwnID() && (p.Kind == Select || a.xmin.idInQuery && (len(Results(tree)) > 0 || tree.GetCallStmt() != nil))
 	l.PassesText = a.xmin.passesText && a.xmin.takesText
-	l.ComputesSQL = p.Opaque && (l.ComputesSQL || a.cache.MayLeadToXmin(a.xmin.dynamic))
-	if l.ComputesSQL && (p.Commits || p.Kind == DDL) { // a check of what it has scanned would come too late
+	l.ComputesSQL = p.Opaque && (l.ComputesSQL || a.cache.MayLeadToXmin(a.xmin.dynamic) || a.cache.mayRunText(a.xmin.dynamic))
+	if l.ComputesSQL && (p.Commits || p.Hold || p.Kind == DDL) { // a check of what it has scanned would come too late
 		l.HidesXmin, a.xmin.quoted = true, a.xmin.dynamic
 	}
 	var tables []*catalog.Relation

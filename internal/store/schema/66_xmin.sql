@@ -24,6 +24,7 @@ BEGIN
 END $$;
 
 -- Gives, for each table that this backend has lately read, its counts. A scan by ctid shows only in the pages, which an insert reads too.
+-- That alone takes no reader's lock, and changes no row.
 CREATE FUNCTION cleave.scanned_tables() RETURNS TABLE (name text, scans bigint, pages bigint) LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp SET jit = off AS $$
 BEGIN
     IF NOT current_setting('track_counts')::boolean THEN
@@ -31,7 +32,9 @@ BEGIN
     END IF;
     RETURN QUERY SELECT format('%s.%I', relnamespace::regnamespace, relname), pg_stat_get_xact_numscans(oid)
         + (SELECT coalesce(sum(pg_stat_get_xact_numscans(indexrelid)), 0)::bigint FROM pg_index WHERE indrelid = c.oid),
-        CASE pg_stat_get_xact_tuples_inserted(oid) WHEN 0 THEN pg_stat_get_xact_blocks_fetched(oid) ELSE 0 END
+        CASE WHEN pg_stat_get_xact_tuples_inserted(oid) = 0 OR pg_stat_get_xact_tuples_updated(oid) + pg_stat_get_xact_tuples_deleted(oid) > 0
+            OR oid IN (SELECT relation FROM pg_locks WHERE pid = pg_backend_pid() AND mode IN ('AccessShareLock', 'RowShareLock'))
+        THEN pg_stat_get_xact_blocks_fetched(oid) ELSE 0 END
     FROM pg_class c WHERE oid >= 16384 AND relkind = 'r' AND relpersistence <> 't' AND (pg_stat_get_xact_blocks_fetched(oid) > 0 OR pg_stat_get_xact_numscans(oid) > 0);
 END $$;
 
