@@ -2,6 +2,7 @@
 
 - **Found by:** `TestAnsweringEarlyKeepsItsContract`, once, on saturated cores. An outside test had seen the same.
 - **How it showed:** `40001`, saying that another transaction had had the row.
-- **Cause:** By reading. A scout waits 200 ms for a connection. It took the error for a lasting one, and reported a missing row. The ticket then met the row's true version.
-- **Fix:** It looks again.
-- **Test:** `TestALookIsRepeatedAfterALapsedLeaseOrAFullPool`. No cluster test forces it.
+- **Cause:** Not traced. One way was found by reading: a scout took a full pool's `40001` for a lasting error and reported a missing row, and the ticket then met the row's true version.
+  A first guess, that its 200 ms for a connection end in that error too, was wrong.
+- **Fix:** It looks again after that error. Nothing shows that this was the failure that was seen.
+- **Test:** `TestALookIsRepeatedAfterAFullPool`. No cluster test forces it.

@@ -48,7 +48,7 @@ var traits = []trait{
 	{"sales-in", places},
 	{"inventory-in", []string{"west", "east", "first", "following", "flipped"}},
 	{"billing-in", []string{"first", "east", "west", "following", "flipped"}},
-	// The code behind the last insert. A checked one cannot be deferred.
+	// What keeps the last insert from being deferred.
 	{"invoicing", []string{"plain", "function", "policy", "outbox", "numbered", "checked"}},
 	// What gives each new row its time.
 	{"dating", []string{"default", "trigger"}},
@@ -166,7 +166,8 @@ func (c *checkout) hasObstacle() bool {
 		c.is("trigger", "on-insert") && c.is("order", "stock-first") ||
 		c.is("ids", "currval") || // an insert that asks for an earlier id
 		c.is("inserts", "select") && !c.is("order", "stock-last") || // or that is no list of values
-		c.is("invoicing", "checked") && !c.invoiceBranches() ||
+		c.is("role", "policy") || c.is("dating", "trigger") ||
+		!c.is("invoicing", "plain") && !c.invoiceBranches() ||
 		c.is("reads", "join") || // whose USING does not show that it is confined to its own rows
 		c.is("reads", "catalogue-after") && c.is("second-counter", "product") || // which is then no steady table
 		c.is("reads", "own-purchase", "own-rows", "revise") && c.writesFirst() || // its rows are then stored ones

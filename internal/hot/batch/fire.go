@@ -68,13 +68,8 @@ func (sh *share) fireSteps() {
 				given = map[string]string{}
 				sh.add(wire.Text(`SELECT cleave.let_triggers_fire($1)`, sh.Token()), nil)
 			}
-			sh.actAs(spec.Firing(), step.Inputs, given)
-			sh.add(step.query(spec), func(r wire.Result) { sh.takeFired(step, r) })
-			sh.calls[len(sh.calls)-1].fail = func(e *pgconn.PgError) {
-				if m.blame(e); m.fate == refused && MayBeTriggers(e) {
-					sh.failedNote = spec.Firing().FailureNote
-				}
-			}
+			sh.actAs(m, spec.Firing(), step.Inputs, given)
+			sh.addFiring(m, spec.Firing(), step.query(spec), func(r wire.Result) { sh.takeFired(step, r) })
 		}
 	}
 	if given != nil {
@@ -82,12 +77,27 @@ func (sh *share) fireSteps() {
 	}
 }
 
+func (sh *share) addFiring(m *member, f *shape.Firing, q wire.Query, take func(wire.Result)) {
+	sh.add(q, take)
+	sh.calls[len(sh.calls)-1].fail = func(e *pgconn.PgError) {
+		if m.blame(e); m.fate == refused && MayBeTriggers(e) {
+			sh.failedNote = f.FailureNote
+		}
+	}
+}
+
+// requireUnset fails on a connection that has kept a default which the client's session never had.
+const requireUnset = `SELECT cleave.fail('22023', 'a setting has an old default', '') WHERE pg_catalog.current_setting($1, true) OPERATOR(pg_catalog.<>) ''`
+
 // actAs gives the transaction a step's settings, unless it has them already.
-func (sh *share) actAs(f *shape.Firing, inputs [][]byte, given map[string]string) {
+func (sh *share) actAs(m *member, f *shape.Firing, inputs [][]byte, given map[string]string) {
 	for name, input := range f.Settings {
 		if was, known := given[name]; inputs[input] != nil && (!known || was != string(inputs[input])) {
 			given[name] = string(inputs[input])
 			sh.add(wire.Text(`SELECT pg_catalog.set_config($1, $2, true)`, name, given[name]), nil)
+		} else if !known {
+			given[name] = "\x00"
+			sh.addFiring(m, f, wire.Text(requireUnset, name), nil)
 		}
 	}
 }

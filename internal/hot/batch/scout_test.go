@@ -11,11 +11,11 @@ import (
 )
 
 // A look that is given up reports a missing row, which passes each ticket that is then issued.
-func TestALookIsRepeatedAfterALapsedLeaseOrAFullPool(t *testing.T) {
+func TestALookIsRepeatedAfterAFullPool(t *testing.T) {
 	t.Parallel()
 	picture := Picture{Owner: func(int) (*store.Store, bool) { return nil, false }}
 	sc := &scout{Service: &Service{Cluster: Cluster{Picture: func() Picture { return picture }}}}
 	sc.learn(&shape.Spec{}, nil)
-	assert.True(t, sc.mayPass(sqlstate.Errorf(sqlstate.Retry, "the store has no primary")))
+	assert.True(t, sc.mayPass(sqlstate.Errorf(sqlstate.Retry, "the store is overloaded")))
 	assert.False(t, sc.mayPass(sqlstate.Errorf(sqlstate.InsufficientPrivilege, "permission denied")))
 }

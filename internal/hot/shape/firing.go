@@ -70,10 +70,14 @@ func (w *splitter) fire(p *Probe, set []int, source Source, allowed string) stri
 		ts.Draws = append(ts.Draws, sequence)
 		return "NULL"
 	}
+	early, late := false, false
 	for trigger, def := range w.firedBy(catalog.Update, set) {
 		plan.Path = w.plan.Path
 		ts.read(trigger.Name, def)
+		early, late = early || def.GetTiming() == before && readStamp(trigger.Source) == nil, late || def.GetTiming() != before
 	}
+	ts.block(early && late && p.picks != 1, "it has several rows, and triggers both before and after them") // a batch takes one at a time
+	ts.block(ts.query.SortedIDs, "a trigger makes an id that sorts by the clock")
 	ts.keepApart(p)
 	ts.block(w.catalog.HasHiddenCode(), errHidden) // no store shows the trees of a function that it has not run
 	time := w.plan.Time
@@ -90,7 +94,7 @@ func (w *splitter) fire(p *Probe, set []int, source Source, allowed string) stri
 	if time.Stored {
 		f.Time = carry("now()")
 	}
-	for _, name := range slices.Compact(slices.Sorted(slices.Values(append(ts.query.Rereads, "search_path")))) {
+	for _, name := range slices.Compact(slices.Sorted(slices.Values(append(ts.query.Rereads, styles...)))) { // a batch's connection may have other defaults
 		f.Settings[name] = carry("pg_catalog.current_setting(" + literal.Text(name) + ", true)")
 	}
 	for _, i := range set {
@@ -225,7 +229,8 @@ func (ts *triggers) keepApart(p *Probe) {
 	for i, c := range ts.table.Columns {
 		if slices.Contains(ts.Touched, c.Number) {
 			row[i] = "NULL"
-			ts.block(len(c.DomainChecks) > 0 || slices.Contains(p.Reads, c.Number) || slices.Contains(p.Spec.Update.Returns, c.Number), errTouches)
+			ts.block(len(c.DomainChecks) > 0 || c.NotNull && slices.Contains(p.Sets, c.Number) ||
+				slices.Contains(p.Reads, c.Number) || slices.Contains(p.Spec.Update.Returns, c.Number), errTouches)
 		}
 	}
 	touched, checks := slices.Clone(row), ts.checks(func(int) bool { return false })

@@ -134,7 +134,7 @@ func (s *Statement) RehearseInsert(t *Table, paramOIDs []uint32, store Source) (
 	}
 	uniques, parents := w.uniqueProbes(r, random), w.parentProbes(r, store.Has)
 	returning := w.returning(aliasOf(in.GetRelation()))
-	dependent, shown := derived+strings.Join(parents, "")+w.checks(func(int) bool { return false }), strings.Join(returning, "")
+	dependent, shown := derived+w.indexed()+strings.Join(parents, "")+w.checks(func(int) bool { return false }), strings.Join(returning, "")
 	for i := range r.Slots {
 		slot := &r.Slots[i]
 		slot.Hidden = slot.Column >= 0 && random[slot.Column] && !strings.Contains(dependent, ColumnName(t.Columns[slot.Column].Number)) &&
@@ -169,6 +169,19 @@ func (s *Statement) RehearseInsert(t *Table, paramOIDs []uint32, store Source) (
 	return r, w.err
 }
 
+// indexed returns all that the table's indexes evaluate, as one text.
+func (w *writer) indexed() string {
+	var all []string
+	for _, index := range w.table.Indexes {
+		for _, term := range append([]string{index.Predicate}, index.Terms...) {
+			if term != "" && w.parse(term).GetColumnRef() == nil {
+				all = append(all, w.stored(term, w.columnsOf("")))
+			}
+		}
+	}
+	return strings.Join(all, "")
+}
+
 // hasArbiter says whether the target of an ON CONFLICT clause is sure to name a unique index. Only the planner would object.
 func (w *writer) hasArbiter(target *pg.InferClause) bool {
 	var names []string
@@ -185,7 +198,7 @@ func (w *writer) hasArbiter(target *pg.InferClause) bool {
 		if name := target.GetConname(); name != "" {
 			return slices.Contains(catalog.SplitName(u.Name), name)
 		}
-		return slices.Equal(slices.Sorted(slices.Values(u.Terms)), names) && (u.Predicate == "" || target.GetWhereClause() != nil)
+		return slices.Equal(slices.Sorted(slices.Values(u.Terms)), names) && u.Predicate == ""
 	})
 }
 

@@ -21,6 +21,8 @@ const (
 	errType    Obstacle = "a value is of a type that cannot be carried"
 )
 
+const before = 2 // a trigger's timing
+
 // firedBy yields the triggers that an event may fire. Set lists the columns that an update names.
 func (w *writer) firedBy(event catalog.Event, set []int) iter.Seq2[Trigger, *pg.CreateTrigStmt] {
 	mayChange := func(n *pg.Node) bool {
@@ -57,7 +59,6 @@ func (w *writer) findStamps(event catalog.Event, set []int) (columns []int, only
 		} else if trigger.Language == "c" && trigger.Source == "moddatetime" && len(def.GetArgs()) == 1 && event == catalog.Update {
 			names = []string{def.GetArgs()[0].GetString_().GetSval()}
 		}
-		const before = 2
 		if names == nil || def.GetTiming() != before || !def.GetRow() || def.GetWhenClause() != nil || event == catalog.Update && def.GetColumns() != nil {
 			return nil, false
 		}

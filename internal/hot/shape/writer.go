@@ -220,10 +220,13 @@ var portable = append(strings.Fields(`to_char to_date to_number to_timestamp dat
 // volatile are those of them that give another result each time.
 var volatile = strings.Fields(`statement_timestamp clock_timestamp random gen_random_uuid uuidv4 uuidv7 uuid_generate_v4 gen_random_bytes`)
 
+// styles are the settings that those functions, and PostgreSQL's own casts and operators, heed.
+var styles = strings.Fields(`search_path timezone datestyle intervalstyle extra_float_digits bytea_output lc_monetary lc_numeric lc_time default_text_search_config`)
+
 // isCarried says whether a setting has the session's value on a rehearsal's connection.
 func isCarried(setting string) bool {
 	return strings.Contains(setting, ".") && !strings.HasPrefix(setting, "cleave.") ||
-		slices.Contains([]string{"application_name", "timezone", "role", "search_path"}, setting)
+		setting == "application_name" || setting == "role" || slices.Contains(styles, setting)
 }
 
 // call returns what stands for a call, or "" if that stays.

@@ -72,7 +72,7 @@ BEGIN
     RETURN nextval(sequence);
 END $$;
 
--- A sequence's next value, or NULL unless it has given one, and has so many more that each follow the last by 1.
+-- A sequence's next value, or NULL unless it has so many more that each follow the last by 1.
 CREATE FUNCTION cleave.next_id(token text, sequence regclass, more int) RETURNS bigint LANGUAGE plpgsql
 SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
 DECLARE
@@ -80,6 +80,9 @@ DECLARE
     last   numeric := pg_sequence_last_value(sequence);
     limits record := pg_sequence_parameters(sequence);
 BEGIN
+    IF last IS NULL THEN
+        EXECUTE format('SELECT last_value::numeric - (NOT is_called)::int FROM %s', sequence) INTO last;
+    END IF;
     RETURN CASE WHEN limits.increment = 1 AND last + more < limits.maximum_value THEN last + 1 END;
 END $$;
 
