@@ -18,8 +18,7 @@ SELECT json_build_object(
 -- Its rows are written as a replica writes them, by COPY and by one update for many. So all that it has must be of a kind that is known to allow that.
 'Obstacle', CASE
     WHEN relispartition OR relkind = 'r' AND EXISTS (SELECT FROM pg_inherits WHERE c.oid IN (inhrelid, inhparent))
-        OR EXISTS (SELECT FROM family JOIN pg_class p USING (oid) LEFT JOIN pg_am a ON a.oid = p.relam
-            WHERE (p.relpersistence = 'p' AND (p.relkind = 'p' OR p.relkind = 'r' AND amname = 'heap')) IS NOT TRUE)
+        OR EXISTS (SELECT FROM family JOIN pg_class p USING (oid) WHERE p.relpersistence <> 'p' OR p.relkind NOT IN ('r', 'p'))
         THEN 'its table is unlogged, foreign, a partition or inherited'
     WHEN relrowsecurity OR EXISTS (SELECT FROM pg_rewrite WHERE ev_class = c.oid) THEN 'its table has row security or rules'
     WHEN cleave.is_published(c.oid) OR cleave.decodes_all() THEN 'its table has a feed, which must get each transaction as it was made'
