@@ -49,5 +49,5 @@ func namedByCalls(r *state.Request) (names []string) {
 			}
 		}
 	}
-	return names
+	return slices.DeleteFunc(names, func(name string) bool { return name == "" || strings.HasPrefix(name, "transaction_") }) // a mode is no setting of the session's
 }
