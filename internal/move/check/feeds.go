@@ -69,7 +69,7 @@ var leaving = map[string][2]string{
 	slot: {"It may decode every table, and would get only merged changes of the group's, and then none, with no error.",
 		"Flip with --force, if its reader has no use for these tables, or will read them from the new owner." + seeManual},
 	subscription: {"It writes to tables of the group in this store, where nobody would read them.",
-		"Disable it, flip with --force, and create it in the new owner from the same slot, with copy_data off."},
+		"Disable it, flip with --force, and create it in the new owner from the same slot, with copy_data off. Carry its origin's position over before you enable it." + seeManual},
 }
 
 func leftFeeds(ctx context.Context, owner *store.Store, group int) (findings []Finding, err error) {

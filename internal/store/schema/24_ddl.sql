@@ -59,9 +59,9 @@ DECLARE
     object text;
     stack  text;
     of_copy boolean := CASE WHEN nullif(current_setting('cleave.actor', true), '')::jsonb ->> 'role' NOT IN (session_user, current_user)
-        THEN cleave.call_stack() ~ 'function cleave\.(as_owner|maintain)\(' ELSE false END;
+        THEN cleave.call_stack() ~ 'function cleave\.(as_owner|maintain|freeze_view)\(' ELSE false END;
 BEGIN
-    IF NOT of_copy AND (TG_TAG IN ('REFRESH MATERIALIZED VIEW', 'REINDEX') OR cleave.is_relay()
+    IF NOT of_copy AND (TG_TAG IN ('REFRESH MATERIALIZED VIEW', 'REINDEX') OR cleave.is_relay() OR TG_TAG IN ('CREATE VIEW', 'ALTER VIEW', 'DROP VIEW') AND cleave.is_hushed()
         OR current_setting('application_name') = 'cleave' AND pg_has_role(session_user, current_user, 'MEMBER') AND NOT cleave.is_broadcast())
     THEN
         RETURN;

@@ -39,10 +39,12 @@ END $$;
 CREATE FUNCTION cleave.begin_refill(token text, rel regclass, login name, caller name, gently boolean) RETURNS name LANGUAGE plpgsql SECURITY DEFINER
 SET search_path = pg_catalog, pg_temp AS $$
 DECLARE
-    view pg_class := (SELECT c FROM pg_class c WHERE oid = rel AND relkind = 'm');
+    view pg_class := (SELECT c FROM pg_class c WHERE oid = rel AND relkind = 'm' LIMIT 1);
 BEGIN
     PERFORM cleave.require_token(token);
-    IF pg_has_role(caller, view.relowner, 'USAGE') IS NOT TRUE AND current_setting('server_version_num')::int < 170000 THEN
+    IF (SELECT count(*) FROM pg_class WHERE oid = rel) > 1 THEN -- the snapshot's row, and the transaction's own
+        RAISE serialization_failure USING MESSAGE = format('materialized view %s has changed since the transaction''s snapshot', rel);
+    ELSIF pg_has_role(caller, view.relowner, 'USAGE') IS NOT TRUE AND current_setting('server_version_num')::int < 170000 THEN
         RAISE insufficient_privilege USING MESSAGE = format('must be owner of materialized view %s', view.relname);
     ELSIF pg_has_role(caller, view.relowner, 'USAGE') IS NOT TRUE THEN
         RAISE feature_not_supported USING MESSAGE = format('materialized view %s reads another store, so it takes its owner''s rights to refresh it', rel);
@@ -75,13 +77,14 @@ CREATE FUNCTION cleave.freeze_view(rel regclass) RETURNS void LANGUAGE plpgsql S
 DECLARE
     itself text := 'cleave.refilled_' || rel::oid;
     query  pg_node_tree := (SELECT ev_action FROM pg_rewrite WHERE ev_class = rel);
+    writes numeric := cleave.writes_beside(rel, NULL);
 BEGIN
-    PERFORM cleave.hush_capture(true), cleave.run_own_ddl(format('CREATE VIEW %s AS TABLE %s', itself, rel));
+    PERFORM cleave.hush_capture(true), cleave.run_own_ddl(format('CREATE VIEW %s AS TABLE %s', itself, rel)), cleave.hush_capture(false);
     UPDATE pg_rewrite SET ev_action = (SELECT ev_action FROM pg_rewrite WHERE ev_class = to_regclass(itself)) WHERE ev_class = rel;
     PERFORM cleave.close_view(rel, true); -- which has the backend read the rule again
-    PERFORM cleave.run_own_ddl(format('REFRESH MATERIALIZED VIEW %s', rel));
+    PERFORM cleave.run_own_ddl(format('REFRESH MATERIALIZED VIEW %s', rel)), cleave.writes_beside(rel, writes); -- its indexes' code runs in the replica role
     UPDATE pg_rewrite SET ev_action = query WHERE ev_class = rel;
-    PERFORM cleave.close_view(rel, true), cleave.run_own_ddl('DROP VIEW ' || itself), cleave.hush_capture(false);
+    PERFORM cleave.close_view(rel, true), cleave.hush_capture(true), cleave.run_own_ddl('DROP VIEW ' || itself), cleave.hush_capture(false);
 END $$;
 
 CREATE FUNCTION cleave.end_refill(token text, rel regclass, login name, gently boolean) RETURNS void LANGUAGE sql SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
