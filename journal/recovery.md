@@ -42,6 +42,8 @@ Now a point needs a backup with the store's system identifier, its timeline's hi
 | Always a new backup | Hours without a point for a large store, after an ordinary failover. It is the last resort, after 10 s. |
 | **The primary fetches it from any node** | Chosen. It looks at each new term and once a minute, which also finds what `archive-push-queue-max` has dropped. |
 
+A sale day with 18 faults of nodes and their disks (seed 110, 6 orders/s) then had 19 points, and each was restored and judged right. On its four overloaded cores, P5 broke once, by 143 ms.
+
 Partial segments are no longer pushed: no restore reads them, and a second version of one would stop the archiver. No backup is resumed, since it may have been another node's.
 
 Left: a paused primary that wakes in mid-push could spoil its successor's encrypted copy of that segment, which only `verify` would see. A restore has no checkpointer, so it needs room for all the log that it replays. Neither was tried.

@@ -97,7 +97,8 @@ func (r Repository) files(ctx context.Context) ([]Point, error) {
 	for file := range strings.FieldsSeq(string(out)) {
 		_, name, _ := strings.Cut(strings.TrimSuffix(path.Base(file), r.ending()), ".")
 		if at, err := time.Parse(nameLayout, name); err == nil {
-			points = append(points, Point{Name: name, Time: at, file: []string{path.Join("archive", file)}})
+			stanza, _, _ := strings.Cut(file, "/") // which may have a passphrase of its own
+			points = append(points, Point{Name: name, Time: at, file: []string{"--stanza=" + stanza, path.Join("archive", file)}})
 		}
 	}
 	folder := path.Join("cleave", r.name) // where store format 6 kept them
@@ -137,6 +138,11 @@ func (r Repository) Find(ctx context.Context, wanted string) (Point, error) {
 }
 
 func (r Repository) put(ctx context.Context, p Point) error {
+	if out, err := r.options.Run(ctx, "repo-ls", path.Join("archive", p.Stores[0].Stanza)); err != nil {
+		return err
+	} else if len(strings.Fields(string(out))) == 0 {
+		return fmt.Errorf("no restore would find a point in stanza %s; name its repository under [global] in pgBackRest's file", p.Stores[0].Stanza)
+	}
 	text, err := json.Marshal(p)
 	if err != nil {
 		return err
