@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"strings"
 	"time"
 
 	"github.com/jackc/pgx/v5"
@@ -45,11 +46,11 @@ func (m moment) write(ctx context.Context, c *config.Cluster, out *bufio.Writer,
 	crashpoint.Hit("backup/dumped")
 
 	var db database
-	if err := first.conn.QueryRow(ctx, databaseSQL).Scan(&db.locale, &db.path, &db.settings, &db.search, &db.mappings, &db.publications, &db.meanings, &db.major); err != nil {
+	if err := first.conn.QueryRow(ctx, databaseSQL).Scan(&db.locale, &db.settings, &db.search, &db.mappings, &db.publications, &db.meanings, &db.major); err != nil {
 		return err
 	}
 	roles, errRoles := seed.RoleScript(ctx, first.conn)
-	paths, errPaths := findPaths(ctx, first.conn, db.path, sum)
+	takeBack, viewsPath, errPaths := lendPaths(ctx, first.conn, archive, sum)
 	views, errViews := m.filledViews(ctx)
 	beforeRows, afterRows, triggers, err := archive.Split(ctx)
 	if err := errors.Join(errRoles, errPaths, errViews, err); err != nil {
@@ -59,14 +60,14 @@ func (m moment) write(ctx context.Context, c *config.Cluster, out *bufio.Writer,
 	if err := archive.Script(ctx, out, beforeRows); err != nil {
 		return err
 	}
-	fmt.Fprint(out, emptyPath, db.mappings, db.search, db.settings, paths.forTables)
+	fmt.Fprint(out, emptyPath, db.mappings, db.search, db.settings)
 	if err := writeRows(ctx, out, relations, sum); err != nil {
 		return err
 	}
 	if err := errors.Join(archive.Script(ctx, out, afterRows), m.writeOthers(ctx, c, out, sum)); err != nil {
 		return err
 	}
-	fmt.Fprint(out, emptyPath, db.publications, paths.forViews, "SET row_security = on;\n", block(refreshSQL, literal.Text(literal.Array(views))), paths.back)
+	fmt.Fprint(out, emptyPath, db.publications, "SET row_security = on;\n", block(refreshSQL, literal.Text(literal.Array(views)), literal.Text(viewsPath)), strings.Join(takeBack, ""))
 	err = archive.Script(ctx, out, triggers)
 	fmt.Fprint(out, emptyPath, block(sameMeaningsSQL, literal.Text(db.meanings), db.major), unfilledSQL)
 	return err
@@ -112,12 +113,12 @@ func (m moment) filledViews(ctx context.Context) (filled []string, _ error) {
 
 // database is the answer to databaseSQL.
 type database struct {
-	locale, path, settings, search, mappings, publications, meanings string
-	major                                                            int
+	locale, settings, search, mappings, publications, meanings string
+	major                                                      int
 }
 
 // databaseSQL gives the database's locale, and what its checks, generated columns, indexes and materialized views need if they
-// are to come out the same: its search_path, the settings that they may read, and its text search.
+// are to come out the same: the settings that they may read, and its text search.
 // The script's ALTER ROLE reaches only later sessions. The rows' text reads the same under all of them, but for money.
 // Then come the options of user mappings that pg_dump was not shown, widenSQL, and the arguments of sameMeaningsSQL.
 const databaseSQL = `
@@ -133,7 +134,6 @@ const databaseSQL = `
 	)
 	SELECT concat('encoding ', pg_encoding_to_char(encoding), ' and locale ', coalesce(j ->> 'datlocale', j ->> 'daticulocale', datcollate),
 			CASE WHEN datlocprovider = 'i' THEN ' (ICU)' END),
-		coalesce((SELECT value FROM assigned WHERE name = 'search_path'), 'public'),
 		(SELECT string_agg(format(E'SELECT pg_catalog.set_config(%L, %L, false);\n', name, value), '' ORDER BY name) FROM settings),
 		(` + catalogedit.AlteredSearch + `),
 		(SELECT coalesce(string_agg(format(E'ALTER USER MAPPING FOR %I SERVER %I OPTIONS (ADD %I %L);\n', usename, srvname, option_name, option_value), ''), '')
@@ -165,7 +165,9 @@ BEGIN
     FOR round IN 1 .. cardinality(pending) LOOP
         FOREACH refresh IN ARRAY pending LOOP
             BEGIN
+                PERFORM set_config('search_path', %s, true);
                 EXECUTE refresh;
+                SET LOCAL search_path = '';
                 pending := array_remove(pending, refresh);
             EXCEPTION WHEN object_not_in_prerequisite_state THEN
             WHEN OTHERS THEN

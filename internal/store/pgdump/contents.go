@@ -22,6 +22,7 @@ type entry struct {
 	line string
 	rest string // of the line, which begins with its kind
 	mend mend
+	then string // see Follow
 }
 
 // A mend is what one entry needs beyond pg_dump's text, if it is to mean what it does in the first store.
@@ -162,6 +163,15 @@ func arrange(list string, mends map[object]mend) (entries Part) {
 	}
 	slices.SortStableFunc(entries, func(a, b entry) int { return a.pass() - b.pass() })
 	return entries
+}
+
+// Follow has the script run some SQL as soon as it has made an object, which a catalog's OID and its own name.
+func (a *Archive) Follow(class, oid uint32, sql string) (found bool) {
+	i := slices.IndexFunc(a.entries, func(e entry) bool { return e.object == object{class, oid} })
+	if i >= 0 {
+		a.entries[i].then += sql
+	}
+	return i >= 0
 }
 
 // Whole returns every entry.

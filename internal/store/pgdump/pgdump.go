@@ -110,10 +110,13 @@ func (a *Archive) list(ctx context.Context, options ...string) (string, error) {
 func (a *Archive) Script(ctx context.Context, w io.Writer, part Part) error {
 	for rest := part; len(rest) > 0; {
 		m, n := rest[0].mend, 1
-		for n < len(rest) && m.Shape == "" && rest[n].mend.Shape == "" && rest[n].mend.Path == m.Path && rest[n].mend.Method == m.Method && rest[n].mend.Passes == m.Passes {
+		for n < len(rest) && rest[n-1].then == "" && m.Shape == "" && rest[n].mend.Shape == "" && rest[n].mend.Path == m.Path && rest[n].mend.Method == m.Method && rest[n].mend.Passes == m.Passes {
 			n++
 		}
 		if err := a.write(ctx, w, rest[:n]); err != nil {
+			return err
+		}
+		if _, err := io.WriteString(w, rest[n-1].then); err != nil {
 			return err
 		}
 		rest = rest[n:]
