@@ -117,6 +117,7 @@ LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
 DECLARE
     runner text := 'cleave.replay_' || pg_backend_pid();
     call   text := format('SELECT %s($1, $2)', runner);
+    tidy   text := 'DROP FUNCTION ' || runner; -- the statement's code may leave another search_path, so no name is looked up after it
 BEGIN
     PERFORM cleave.require_token(token);
     EXECUTE format($f$
@@ -130,7 +131,7 @@ BEGIN
     PERFORM set_config('session_replication_role', actor #>> '{settings,session_replication_role}', true);
     EXECUTE call USING statement, (actor -> 'settings') - 'session_replication_role';
     SET LOCAL session_replication_role = replica;
-    EXECUTE 'DROP FUNCTION ' || runner;
+    EXECUTE tidy;
 END $$;
 
 -- A new table or sequence becomes a placeholder only when the router reconciles the store. Until then nothing keeps rows out of it.

@@ -66,5 +66,7 @@ BEGIN
             HINT = 'Grant the owner SELECT on it and USAGE on its schema, or use REPEATABLE READ.';
     END IF;
     EXECUTE format('SELECT %s(NULL, $1, $2)', scanner) INTO result USING query, keys;
+    RAISE SQLSTATE 'CL021'; -- the table's code may have set a search_path for the session, which would outlast its callers' own
+EXCEPTION WHEN SQLSTATE 'CL021' THEN
 END $$;
 REVOKE ALL ON FUNCTION cleave.scan FROM PUBLIC;
