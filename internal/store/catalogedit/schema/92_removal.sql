@@ -28,7 +28,8 @@ CREATE FUNCTION cleave.let_go() RETURNS boolean LANGUAGE plpgsql SET search_path
 DECLARE
     restored timestamptz := nullif(current_setting('cleave.restored', true), '');
 BEGIN
-    PERFORM cleave.restore_body(oid) FROM pg_proc WHERE prosrc ^@ '-- cleave replaces ';
+    PERFORM cleave.restore_body(oid) FROM pg_proc WHERE prosrc ^@ '-- cleave replaces '
+        AND proname IN ('nextval', 'now', 'transaction_timestamp', 'statement_timestamp'); -- which cleave replaces again, if the removal is given up
     IF FOUND OR restored = 'infinity' THEN -- the time is taken after the commit
         PERFORM cleave.replan(), set_config('cleave.restored', CASE WHEN FOUND THEN 'infinity' ELSE to_json(clock_timestamp()) #>> '{}' END, false);
         RETURN true;
