@@ -143,7 +143,11 @@ func (s *Server) single(ctx context.Context, dir, sql string) error {
 }
 
 func (s *Server) singleIn(ctx context.Context, dir, database, sql string, settings ...string) error {
+	tracking := cmp.Or(s.store.Settings["track_commit_timestamp"], "off") // a start without it deletes the times
 	args := []string{"--single", "-F", "-D", dir}
+	if tracking != "off" {
+		args = append(args, "-c", "track_commit_timestamp="+tracking)
+	}
 	for _, setting := range append(settings, "exit_on_error=on", "wal_keep_size=1TB", "max_prepared_transactions="+s.configured()["max_prepared_transactions"]) {
 		args = append(args, "-c", setting)
 	}
