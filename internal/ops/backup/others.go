@@ -6,6 +6,8 @@ import (
 	"io"
 	"slices"
 
+	"github.com/jackc/pgx/v5"
+
 	"cleave/internal/base/config"
 	"cleave/internal/store/pgdump"
 )
@@ -15,11 +17,14 @@ type extras struct {
 	largeObjects []uint32 // in order
 	publications []string
 	roles        []string
+	holders      []string // the roles that own something in the database, or have a privilege there
 }
 
 func (src *source) extras(ctx context.Context) (e extras, _ error) {
 	err := src.conn.QueryRow(ctx, `SELECT ARRAY(SELECT oid FROM pg_largeobject_metadata ORDER BY 1), ARRAY(SELECT pubname::text FROM pg_publication),
-		ARRAY(SELECT rolname::text FROM pg_roles WHERE rolname !~ '^(pg_|cleave$|cleave_)')`).Scan(&e.largeObjects, &e.publications, &e.roles)
+		ARRAY(SELECT rolname::text FROM pg_roles WHERE rolname !~ '^(pg_|cleave$|cleave_)'),
+		ARRAY(SELECT DISTINCT pg_get_userbyid(refobjid)::text FROM pg_shdepend JOIN pg_database d ON d.oid = dbid WHERE datname = current_database() AND deptype IN ('o', 'a'))`).
+		Scan(&e.largeObjects, &e.publications, &e.roles, &e.holders)
 	return e, err
 }
 
@@ -46,7 +51,12 @@ func (m moment) writeOthers(ctx context.Context, c *config.Cluster, out io.Write
 			}
 		}
 		for _, name := range own.roles {
-			if !src.store.External && !slices.Contains(all.roles, name) {
+			switch {
+			case slices.Contains(all.roles, name):
+			case slices.Contains(own.holders, name):
+				sum.warn("role %s of store %s is restored with no attributes, because the first store lacks it", name, src.store.Name)
+				fmt.Fprint(out, block("BEGIN CREATE ROLE %s; EXCEPTION WHEN duplicate_object THEN END", pgx.Identifier{name}.Sanitize()))
+			case !src.store.External:
 				sum.warn("role %s of store %s is left out, because the first store lacks it", name, src.store.Name)
 			}
 		}
