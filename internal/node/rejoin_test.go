@@ -261,3 +261,19 @@ func TestEmptyReplacementEndsTheWaitForALostNode(t *testing.T) {
 	g.start(g.all()...)
 	assert.NotEqual(t, lost, g.healthy())
 }
+
+func TestNodeOfAnArchivingStoreCatchesUpOverTwoQuickTerms(t *testing.T) {
+	t.Parallel()
+	g := newGroup(t, 5, map[string]string{"archive_mode": "on", "archive_command": "true"})
+	g.start(g.all()...)
+	away := g.except(g.healthy())[0]
+	g.kill(away)
+	for range 3 { // in one segment, which a clean shutdown would end
+		primary := g.healthy(g.except(away)...)
+		g.kill(primary)
+		g.healthy(g.except(away, primary)...)
+		g.start(primary)
+	}
+	g.start(away)
+	g.healthy()
+}

@@ -228,6 +228,7 @@ func (p *Process) Promote(ctx context.Context, end wal.Position, term uint32) er
 	}
 	if p.startHeartbeat(); p.server.replicated() {
 		go p.leadSlots()
+		go p.chore(ctx, "ready the log of earlier terms", func() error { return p.server.restorePartials(history) })
 	}
 	p.mendSequences(ctx, end)
 	return nil
