@@ -254,7 +254,7 @@ func (q *Queue) Ask(now time.Time, id ID, r Request) {
 		return
 	}
 	for _, name := range r.Rows {
-		if at := q.row(now, name); !slices.Contains(t.rows, at) {
+		if at := q.row(name); !slices.Contains(t.rows, at) {
 			t.rows = append(t.rows, at)
 		}
 	}

@@ -59,7 +59,7 @@ type row struct {
 type traffic struct{ holders, members int }
 
 // row returns a row's state.
-func (q *Queue) row(now time.Time, name string) *row {
+func (q *Queue) row(name string) *row {
 	if q.rows[name] == nil {
 		q.rows[name] = &row{name: name, table: q.TableOf(name)}
 	}

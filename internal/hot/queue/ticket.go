@@ -83,7 +83,7 @@ func (a *advance) issue(t *txn) {
 		t.cover(r)
 	}
 	if t.IDs {
-		t.draw(a.now, a.stamp)
+		t.draw(a.stamp)
 	}
 	if k.counts = k.counts || t.Counts; !k.holds() {
 		verdict = Passed
@@ -167,7 +167,7 @@ func (t *txn) cover(r *row) {
 	}
 }
 
-func (t *txn) draw(now time.Time, stamp uint64) {
+func (t *txn) draw(stamp uint64) {
 	k := t.ticket
 	if k.last = stamp; k.first == 0 {
 		k.first, k.later = stamp, t.Later
