@@ -1,6 +1,89 @@
 # Earlier releases
 
-These are the notes of the releases before the one in [the changelog](../CHANGELOG.md). To upgrade from 0.2.0 or 0.1.0, follow their steps too.
+These are the notes of the releases before the one in [the changelog](../CHANGELOG.md). To upgrade from an older one, follow their steps too.
+
+## 0.4.0 (commit 43e2907)
+
+It reads version 1 of the cluster file, and upgrades stores from formats 1-5 to format 6, in mid-move too. It mends bugs, some of which lost or changed data.
+`journal/bugs` has each.
+
+### New
+
+- A checkout [stays batched](../docs/hot-rows.md) across savepoints, reads of tables that seldom change, inserts that really run in another store, and hot rows' triggers that set columns or keep a ledger.
+  `cleave check` gives each hot statement's step.
+- Amendments and restocks wait for no open order. Cross-store transactions take fewer round trips, commits wait for no lone join, and a busy router's point reads share pipelines.
+- [Recovery to a point in time](../docs/recovery.md), with pgBackRest.
+- [Reads on standbys](../docs/replicas.md), by `cleave.standby = on`. An external store's declared replicas no longer block a move.
+- [Change feeds follow a flip](../docs/feeds.md), with `--carry-feeds`.
+- `cleave crossings` lists what still crosses a group's border, and compares that with a saved baseline.
+- [Migrations that rewrite a table](../docs/copying.md#schema-changes) work in every phase of a move, and materialized views block none. `reverse` verifies only what DDL can have changed.
+- A primary whose disk or network is slow is replaced. Roles share [one budget of connections](../docs/scale.md) to each store.
+- In an outage, `status` and the dashboard show the last known groups, and which are unavailable.
+
+### To upgrade
+
+From 0.2.0 or earlier, follow the steps under those versions as well.
+
+1. Take a `cleave backup` with the old version, and see that it restores.
+2. Find any use of what is now refused, in the table below, and change it.
+3. If an application uses `xmin` as a row's version, as Entity Framework does, add its tables to [`row_versions`](../docs/sql.md#xmin) in the new cluster file.
+4. With every store up, restart all routers, coordinators and movers [together](../docs/deploy.md#upgrade). Then roll the nodes and control members.
+5. Look for [earlier damage](#damage-that-030-could-do).
+
+| Now refused or changed | Do this |
+| --- | --- |
+| A table whose `xmin` is read is not batched. Reading it is refused if the table has been batched, or is moved and its writers' transaction ids are known to clients. | List the table in `row_versions`. |
+| On a direct connection to a store that does not own it: `COPY table TO`, `SELECT` from a sequence, and `PREPARE` | Use a router. |
+| After DDL on a direct connection, a statement between stores that uses what now differs | Repeat the DDL through a router or undo it, and run `cleave reconcile`. |
+| `reverse`, `finish` or `abort` that would leave a publication, slot or subscription of the group behind; `move` into a store that publishes its tables | [Carry the feed over](../docs/feeds.md), or add `--force`. |
+| Between major versions: a name that only one of them reserves, such as `system_user` or `json_value`. It blocks a move, and all DDL where such a move was made. | Rename them all in one transaction. |
+| A login trigger that writes. It also blocks a move. | Have it return if `current_setting('cleave.pooled', true) = 'on'`. |
+| Moving a table whose trigger's dynamic SQL may take an advisory lock | Lock a row, or make the call in plain SQL. |
+| `ATTACH PARTITION` or `INHERIT` that takes a key's table into another group while that key has deferred checks | Run `SET CONSTRAINTS ALL IMMEDIATE` first. |
+| Once split: `pg_prewarm`, `pgstattuple`, `brin_summarize_new_values`, `pg_restore_relation_stats` and their kin, with a computed relation or beside another store's table | Name the relation by a constant. |
+| Code that may `RESET` a start-up option with which no pooled connection can be started | Send `RESET` by itself, or give the option with `SET`. |
+| A signal to a computed process id that no process has | Pass the id as a value. |
+| A violation of a key between stores gives `0A000` under PL/Python, PL/Perl and PL/Tcl, whose handlers missed it. | Write the row from plain SQL. |
+| A statement that a migration overtakes can get `40001`. Its session is ended if the new code may have left a lock or a setting unseen. | Run it again. |
+| `flip` and `reverse` refuse the orders that are queueing for an overloaded hot row, where they gave up. | Run those again. |
+| A table that gets ids after a deferred update has an internal trigger, so `DISABLE TRIGGER ALL` takes a superuser. | Use `DISABLE TRIGGER USER`. |
+| In a managed store of several nodes, PostgreSQL's log does not reach syslog, is in English, and has at least the warnings. `ALTER SYSTEM` cannot change that. The kernel must have seccomp filters, and programs that PostgreSQL starts cannot use `sudo`. | Read the node's standard error, and use the store's `settings`. |
+| A statement that stores `pg_backend_pid()` stores the session's own, which keeps a connection to the first store. | Allow for those in `max_connections`. |
+| With a first store of PostgreSQL 15, the function `system_user` is refused in a newer store. | Put an alias of that name in double quotes. |
+| On a direct connection, a look at a placeholder in a read-only transaction or on a standby, and its `ANALYZE`, `REINDEX` or `CLUSTER` in a block | Use a router. |
+| A write of a table that open orders have read after their update waits for them, up to 1.3 s. | Allow for that in `statement_timeout`. |
+| A row that stays overloaded refuses further lockers after 50 ms. | Run those again, after a pause. |
+| Dynamic SQL that overlaps a flip is answered only when it ends, and gets `40001` past 64 MB. | Run it again. |
+| A follower lags by up to 150 ms. Some `reason` labels of `cleave_hot_slow_total` have changed. | Adjust alerts that use them. |
+| In the cluster file: a path that begins with `~` or `$`, and a pool size with a leading zero | Write the path in full, or as `./~/...` for the folder that an earlier release made. |
+| In a client's `options`, a setting without `-c`, which PostgreSQL refuses too | Add it. |
+
+### Damage that 0.3.0 could do
+
+Earlier releases could do it too.
+
+| Where | What could happen | How to check |
+| --- | --- | --- |
+| A flip | Ids were given twice, if a temporary table's default, a cursor or a long statement drew during it. | Look for duplicates just after each flip, in columns with no unique index. |
+| `finish`, `abort`, regrouping | A function or dynamic SQL read the old copy, if its transaction was open across the flip. `COPY TO` under an older snapshot gave no rows. | Check what such jobs wrote, and repeat such exports. |
+| A failover | A commit whose backend had been signalled was read and then lost, which could leave an orphan in another store. | Look for "canceling wait for synchronous replication" or "canceling the wait" in the old primary's log, and then for children with no parent. |
+| A clean stop | Unlogged tables were emptied, if the standbys were slow or had stopped. | Load them again. |
+| DDL on a direct connection | A write across stores rounded or cut values to the old type. A cascade ran for a key that had been dropped. | Check the writes since the DDL that `cleave status` lists. |
+| PostgreSQL 15 | A statement across stores that named a column `system_user` changed the wrong rows. | Look for such a column, and check what wrote by it. |
+| A migration | Rows under a deferred `NOT VALID` key were orphans, if it then attached their parent. | Run `VALIDATE CONSTRAINT`. |
+| Change capture | A feed that was carried over by the manual's steps lost events, and `finish` ended one silently. | Compare subscribers with their tables. |
+| Exports | A direct `COPY TO` from a store that did not own the table was empty or stale. Restored statistics went to a placeholder. | Export again, and run `ANALYZE`. |
+| The protocol | A `COPY` stayed although its pipeline failed. A dead client's write was committed in spite of `client_connection_check_interval`. `transaction_timeout` cut a procedure off. A `DateStyle` in `options` lost its order under JDBC. | Check loads that failed, and dates that could be read both ways. |
+| A sale | Ids showed out of order after a direct client had locked a hot row. | Compare the count of a job that pages by id with its table's. |
+| A sale | Rows that one batch committed share an `xmin`, and nothing records which. As a row's version it is still right. | Do not take equal values for one transaction. |
+| Audit columns | `pg_backend_pid()` was that of a pooled connection. | Do not take equal values for one session. |
+| Times | Dynamic SQL or `'now'` in a text stored a time that was not its transaction's. | No query finds these. |
+
+### New
+
+- `cleave dev up --round-trip 1ms` delays every hop, so that one machine behaves like a network.
+- Routers take direct TLS and protocol 3.2, and stores' URLs take libpq's parameters and lists of hosts.
+- [One page](../docs/catalog-edits.md) lists every edit that cleave makes to PostgreSQL's catalogs.
 
 ## 0.3.0 (commit ba62834)
 
