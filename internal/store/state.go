@@ -46,8 +46,8 @@ type State struct {
 	Authority     []Authority `json:"authority"`
 	Marks         Marks       `json:"marks"`
 
-	// Replicated is a transaction id before which every commit is on the standbys. Only an external store with synchronous
-	// standbys has one, since there a signal can make a commit show before it is.
+	// Replicated is a transaction id before which every commit is on the standbys. Only a store with synchronous standbys has one.
+	// A direct client's commit can show before it is, and in an external store so can one that gets a signal.
 	Replicated string `json:"replicated"`
 
 	Altered    *Altered             `json:"altered"` // in the first store

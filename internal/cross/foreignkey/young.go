@@ -10,7 +10,7 @@ import (
 
 // awaitYoungParents takes the rows of a probe that was sent under the grant, and returns those that name a key.
 //
-// In an external store, a signal can make a commit show before the standbys have it. So a parent that is younger than the lease
+// A commit can show before the standbys have it: see State.Replicated. So a parent that is younger than the lease
 // counts only after the next renewal, which is a replicated write. Every other check locks, and so has its store vote in the commit.
 func awaitYoungParents(ctx context.Context, s *store.Store, before *store.Grant, rows [][][]byte) ([][][]byte, error) {
 	if !slices.ContainsFunc(rows, func(row [][]byte) bool { return isTrue(row[3]) }) {

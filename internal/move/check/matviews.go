@@ -31,12 +31,25 @@ func (m *move) checkMaterializedViews(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	var trigger string
+	err = db.QueryRow(ctx, `SELECT concat(min(evtname::text)) FROM pg_event_trigger JOIN pg_proc f ON f.oid = evtfoid JOIN pg_language l ON l.oid = prolang
+		WHERE evtenabled IN ('O', 'A') AND lanispl AND pronamespace <> 'cleave'::regnamespace AND evtevent ^@ 'ddl_command'
+			AND ('REFRESH MATERIALIZED VIEW' = ANY (evttags)) IS NOT FALSE`).Scan(&trigger)
+	if err != nil {
+		return err
+	}
 	m.refills = map[*catalog.Relation]analyze.Statement{}
 	for _, view := range m.Relations {
 		if view.Kind != catalog.MaterializedView {
 			continue
 		}
 		tables := append(m.reach(view.Query), view)
+		if trigger != "" && (m.cuts(tables) || view.Group == m.group && m.target != m.stores.First()) {
+			m.add(Finding{
+				Verdict: BlocksFlip, Kind: "event trigger", Subject: trigger, Detail: fmt.Sprintf("It would miss refreshes of %s.", view),
+				Action: "Give it a list of tags without REFRESH MATERIALIZED VIEW, or flip with --force if it has no use for those.",
+			})
+		}
 		if !m.cuts(tables) {
 			continue
 		}

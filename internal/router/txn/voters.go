@@ -32,7 +32,7 @@ type Effects struct {
 	planned     int64                      // the version of the catalog when it ran its first statement
 	serialReads map[*catalog.Relation]bool // what it has read under SERIALIZABLE
 
-	readUnder *store.Grant // at its first read of a table, if its store has a State.Replicated
+	readUnder *store.Grant // at its first read of a table, if its store is external and has a State.Replicated
 
 	declared bool     // it has run DECLARE ... WITH HOLD
 	queried  bool     // it has run a query of the client's
@@ -69,7 +69,7 @@ func with(tables []string, table string) []string {
 // NoteUse records what a statement may do to a participant.
 func (tx *Tx) NoteUse(p *Participant, plan *analyze.Plan) {
 	p.planned, p.DrewNothing = cmp.Or(p.planned, tx.View.Catalog.Version), false
-	if g := p.Store.Last(); p.readUnder == nil && g != nil && g.State.Replicated != "" && (len(plan.Reads) > 0 || plan.Opaque) {
+	if g := p.Store.Last(); p.readUnder == nil && p.Store.External && g != nil && g.State.Replicated != "" && (len(plan.Reads) > 0 || plan.Opaque) {
 		p.readUnder = g
 	}
 	for _, rel := range plan.Writes {

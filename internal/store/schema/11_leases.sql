@@ -7,7 +7,7 @@ BEGIN
     IF pg_catalog.pg_sequence_last_value('cleave.schema_clock') <> (SELECT version FROM cleave.catalog) THEN
         PERFORM cleave.rewind_schema_clock();
     END IF;
-    IF pg_catalog.current_setting('synchronous_standby_names') <> '' AND pg_catalog.current_setting('cleave.nodes', true) IS NULL THEN
+    IF pg_catalog.current_setting('synchronous_standby_names') <> '' THEN
         replicated := pg_catalog.pg_snapshot_xmin(pg_catalog.pg_current_snapshot())::xid;
     END IF;
     IF who IS NULL THEN

@@ -71,26 +71,10 @@ BEGIN
     RETURN pg_get_userbyid(view.relowner);
 END $$;
 
--- An older snapshot has lost the view's old file, and sees the new rows only if they are frozen. A REFRESH writes them so, and for
--- this one the view's query is the view itself.
-CREATE FUNCTION cleave.freeze_view(rel regclass) RETURNS void LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
-DECLARE
-    itself text := 'cleave.refilled_' || rel::oid;
-    query  pg_node_tree := (SELECT ev_action FROM pg_rewrite WHERE ev_class = rel);
-    writes numeric := cleave.writes_beside(rel, NULL);
-BEGIN
-    PERFORM cleave.hush_capture(true), cleave.run_own_ddl(format('CREATE VIEW %s AS TABLE %s', itself, rel)), cleave.hush_capture(false);
-    UPDATE pg_rewrite SET ev_action = (SELECT ev_action FROM pg_rewrite WHERE ev_class = to_regclass(itself)) WHERE ev_class = rel;
-    PERFORM cleave.close_view(rel, true); -- which has the backend read the rule again
-    PERFORM cleave.run_own_ddl(format('REFRESH MATERIALIZED VIEW %s', rel)), cleave.writes_beside(rel, writes); -- its indexes' code runs in the replica role
-    UPDATE pg_rewrite SET ev_action = query WHERE ev_class = rel;
-    PERFORM cleave.close_view(rel, true), cleave.hush_capture(true), cleave.run_own_ddl('DROP VIEW ' || itself), cleave.hush_capture(false);
-END $$;
-
 CREATE FUNCTION cleave.end_refill(token text, rel regclass, login name, gently boolean) RETURNS void LANGUAGE sql SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
     SELECT cleave.require_token(token), cleave.require_trusted_code(rel, login), cleave.close_view(rel, true);
     SELECT cleave.freeze_view(rel) WHERE NOT gently;
     SELECT cleave.follow_refresh(rel);
 $$;
 
-REVOKE ALL ON FUNCTION cleave.require_trusted_code, cleave.freeze_view FROM PUBLIC;
+REVOKE ALL ON FUNCTION cleave.require_trusted_code FROM PUBLIC;

@@ -212,7 +212,7 @@ BEGIN
         SELECT CASE WHEN p.xmax IS DISTINCT FROM '0' THEN k.key END, p.xmax IS NOT NULL, p.young FROM cleave.key_{id}_children($2) k
             LEFT JOIN LATERAL (
                 SELECT p.xmax, CASE WHEN $4 <> '' THEN -- a frozen id can seem to lie in the future
-                    age(p.xmin) <= age($4::xid) AND age(p.xmin) > age(pg_snapshot_xmax(pg_current_snapshot())::xid) END AS young
+                    age(p.xmin) <= age($4::xid) AND age(p.xmin) > age(pg_snapshot_xmax(pg_current_snapshot())::xid) AND NOT cleave.is_recent(p.xmin) END AS young
                 FROM {parent_rows} p WHERE {parent_matches} LIMIT 1) p ON true
         WHERE p.xmax IS DISTINCT FROM '0' OR p.young
     LOOP

@@ -7,4 +7,20 @@ CREATE FUNCTION cleave.close_view(rel oid, filled boolean) RETURNS void LANGUAGE
     UPDATE pg_class SET relkind = 'm', relhasrules = true, relispopulated = filled WHERE oid = rel
 $$;
 
-REVOKE ALL ON FUNCTION cleave.open_view, cleave.close_view FROM PUBLIC;
+-- An older snapshot has lost the view's old file, and sees the new rows only if they are frozen. A REFRESH writes them so, and for
+-- this one the view's query is the view itself.
+CREATE FUNCTION cleave.freeze_view(rel regclass) RETURNS void LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
+DECLARE
+    itself text := 'cleave.refilled_' || rel::oid;
+    query  pg_node_tree := (SELECT ev_action FROM pg_rewrite WHERE ev_class = rel);
+    writes numeric := cleave.writes_beside(rel, NULL);
+BEGIN
+    PERFORM cleave.hush_capture(true), cleave.run_own_ddl(format('CREATE VIEW %s AS TABLE %s', itself, rel)), cleave.hush_capture(false);
+    UPDATE pg_rewrite SET ev_action = (SELECT ev_action FROM pg_rewrite WHERE ev_class = to_regclass(itself)) WHERE ev_class = rel;
+    PERFORM cleave.close_view(rel, true); -- which has the backend read the rule again
+    PERFORM cleave.run_own_ddl(format('REFRESH MATERIALIZED VIEW %s', rel)), cleave.writes_beside(rel, writes); -- its indexes' code runs in the replica role
+    UPDATE pg_rewrite SET ev_action = query WHERE ev_class = rel;
+    PERFORM cleave.close_view(rel, true), cleave.hush_capture(true), cleave.run_own_ddl('DROP VIEW ' || itself), cleave.hush_capture(false);
+END $$;
+
+REVOKE ALL ON FUNCTION cleave.open_view, cleave.close_view, cleave.freeze_view FROM PUBLIC;
