@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"slices"
 	"strings"
 	"time"
 
@@ -67,7 +68,11 @@ func (m moment) write(ctx context.Context, c *config.Cluster, out *bufio.Writer,
 	if err := errors.Join(archive.Script(ctx, out, afterRows), m.writeOthers(ctx, c, out, sum)); err != nil {
 		return err
 	}
-	fmt.Fprint(out, emptyPath, db.publications, "SET row_security = on;\n", block(refreshSQL, literal.Text(literal.Array(views)), literal.Text(viewsPath)), strings.Join(takeBack, ""))
+	ending := []string{block(refreshSQL, literal.Text(literal.Array(views)), literal.Text(viewsPath)), strings.Join(takeBack, "")}
+	if db.major >= 17 { // which has filled its views with no search_path
+		slices.Reverse(ending)
+	}
+	fmt.Fprint(out, emptyPath, db.publications, "SET row_security = on;\n", strings.Join(ending, ""))
 	err = archive.Script(ctx, out, triggers)
 	fmt.Fprint(out, emptyPath, block(sameMeaningsSQL, literal.Text(db.meanings), db.major), unfilledSQL)
 	return err

@@ -6,13 +6,15 @@ Breaks R11 and recovery.md ("indexes and materialized views ... A function of th
 borrowersSQL's roots are only the direct calls in tables' trees, domains' checks and views' rules, and leave out C and built-in functions.
 CONTROL=1 names the schemas.
 """
+import subprocess
 import sys
 
 sys.dont_write_bytecode = True
 from backup_kit import restore
-from rig import CONTROL, cluster, connect, plain, verdict
+from rig import CONTROL, PG_BIN, cluster, connect, plain, verdict
 
-P = "public." * CONTROL
+VERSION = subprocess.check_output([f"{PG_BIN}/postgres", "--version"], text=True).split()[2]
+P = "public." * (CONTROL or VERSION >= "17")  # which cannot itself make these with bare names
 COMMON = f"""CREATE EXTENSION tablefunc; CREATE ROLE reports; CREATE TABLE t AS SELECT 'a'::text r, 'b'::text c, 1 n; GRANT SELECT ON t TO reports;
     CREATE FUNCTION helper(int) RETURNS int LANGUAGE sql IMMUTABLE AS 'SELECT $1 * 2';
     CREATE FUNCTION f(int, int) RETURNS float8 LANGUAGE sql IMMUTABLE AS 'SELECT {P}helper($1 - $2)::float8';
