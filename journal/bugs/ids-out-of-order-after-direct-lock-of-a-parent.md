@@ -9,5 +9,5 @@
   The trigger also waits for a statement that is between a row's `xmax` and its lock, which closes that gap in every table.
 - **Mistakes of the fix:** The trigger first counted by `nextval`, which changed a direct client's `lastval()`. It missed an `UPDATE` that draws, and a router's dynamic SQL whose texts show no lock.
   And a failed batch let go of all its advisory locks, so that `check` took it for a direct client.
-- **Still open:** A direct rival that calls `nextval` by itself, and stores the id only in a table that neither a checkout nor a default fills from that sequence.
+- **Left for [a later fix](ids-out-of-order-after-direct-draw-for-another-table.md)** (N20): A direct rival that calls `nextval` by itself, and stores the id only in a table that neither a checkout nor a default fills from that sequence.
 - **Test:** `test/finds/hot/ids-out-of-order-after-direct-lock-of-a-parent.py`. Eleven of its first thirteen rivals were missed before.

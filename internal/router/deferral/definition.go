@@ -42,7 +42,15 @@ func (h *HotRows) definition(rel *catalog.Relation, at *store.Store) (*shape.Tab
 		}
 	}
 	return def.Get(func() (*shape.Table, error) {
-		table, err := h.library.Table(rel, shape.Edition{Store: at.Name, Schema: v.Catalog.Schema, Epoch: key.epoch}, anew)
+		edition := shape.Edition{Store: at.Name, Schema: v.Catalog.Schema, Epoch: key.epoch}
+		table, err := h.library.Table(rel, edition, anew)
+		switch { // only an owner's word counts for an obstacle, and the library's text may be from before the flip
+		case err != nil || table.Obstacle == "":
+		case v.Place(rel.Group).Store != at:
+			table.Stale.Store(true)
+		case !anew:
+			table, err = h.library.Table(rel, edition, true)
+		}
 		if anew && err == nil {
 			h.tables.Add(key, def)
 		}
