@@ -67,6 +67,11 @@ func (u uniqueProbe) claim(row [][]byte, hash []byte) Claim {
 	return Claim{RowName("", u.name, key), u.columns}
 }
 
+// ClaimsAlike says whether two inserts into one table claim the same keys. One that draws an id claims none, and could meet the other's.
+func (r *Insertion) ClaimsAlike(other *Insertion) bool {
+	return slices.EqualFunc(r.uniques, other.uniques, func(a, b uniqueProbe) bool { return a.name == b.name })
+}
+
 // Row is an inserted row, as its rehearsal found it.
 type Row struct {
 	Values    [][]byte // of every column, in binary form

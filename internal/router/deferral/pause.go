@@ -42,21 +42,31 @@ func (d *Deferral) announce(table string) {
 // pauseDeferring comes before a statement that runs. If that alters a table with deferred writes, it waits for them.
 func (d *Deferral) pauseDeferring(r *state.Request) {
 	if r.Kind != analyze.DDL || r.NoTransaction || d.resume != nil ||
-		!slices.ContainsFunc(r.Writes, func(rel *catalog.Relation) bool {
+		!slices.ContainsFunc(d.altered(r), func(rel *catalog.Relation) bool {
 			return rel.Root != nil && d.hot.heat.HasDeferredWrites(rel.Root.Qualified)
 		}) {
-		return
-	}
-	alters := func(cmd *pg.Node) bool {
-		return cmd.GetAlterTableCmd().GetSubtype() != pg.AlterTableType_AT_ValidateConstraint
-	}
-	if tree, _ := r.Tree(); !slices.ContainsFunc(tree.GetAlterTableStmt().GetCmds(), alters) && tree.GetRenameStmt() == nil && tree.GetCreateTrigStmt() == nil {
 		return
 	}
 	d.leaveDoor() // or it would wait for itself
 	ctx, cancel := d.withinLockTimeout()
 	defer cancel()
 	d.resume = d.hot.pause.Begin(ctx)
+}
+
+// altered returns the tables whose definitions a schema change may change.
+func (d *Deferral) altered(r *state.Request) []*catalog.Relation {
+	alters := func(cmd *pg.Node) bool {
+		return cmd.GetAlterTableCmd().GetSubtype() != pg.AlterTableType_AT_ValidateConstraint
+	}
+	switch tree, _ := r.Tree(); {
+	case slices.ContainsFunc(tree.GetAlterTableStmt().GetCmds(), alters), tree.GetRenameStmt() != nil, tree.GetCreateTrigStmt() != nil:
+		return r.Writes
+	case tree.GetAlterEnumStmt() != nil:
+		return slices.DeleteFunc(slices.Clone(d.Tx.View.Catalog.Relations), func(rel *catalog.Relation) bool {
+			return !slices.ContainsFunc(rel.Columns, func(c *catalog.Column) bool { return c.Category == "E" })
+		})
+	}
+	return nil
 }
 
 // ProlongPause returns the end of the transaction's pause, which is to last until all routers know of its schema change.

@@ -28,6 +28,11 @@ func (d *Deferral) rehearseInsert(r *state.Request, at *store.Store) (answer, er
 		return answer{obstacle: obstacle}, nil
 	}
 	in := sc.insertion
+	if d.has(func(item *deferred) bool {
+		return !item.isUpdate() && item.table.Table == in.Table.Table && !in.ClaimsAlike(item.script.insertion)
+	}) {
+		return answer{obstacle: "its transaction both gives and draws the ids of one table"}, nil
+	}
 	defer func() { d.ticket.drawing = nil }()
 	ids, hides, obstacle, err := d.readyIDs(r, at, in)
 	if obstacle != "" || err != nil {

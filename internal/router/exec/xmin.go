@@ -74,7 +74,7 @@ func (x *Executor) locateXmin(r *state.Request, table *catalog.Relation) (*store
 	case r.State.HidesXmin && r.Kind != analyze.Do && r.Kind != analyze.DDL: // a stored view or function may lend its owner's rights
 		return at, nil
 	}
-	return at, x.Versions.RequireRight(x.Tx.Context(), at, table, x.Login.User)
+	return at, x.Versions.RequireRight(x.Tx.Context(), at, table, x.Login.User, !r.Opaque && !r.State.HidesXmin)
 }
 
 // passingXmin returns a statement's text and values, if they could give dynamic SQL the column's name. A write's values are data.

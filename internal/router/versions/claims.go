@@ -54,6 +54,7 @@ type claim struct {
 type right struct {
 	table uint32
 	user  string
+	names bool
 }
 
 // Exempts says whether the cluster file allows a table every use.
@@ -109,17 +110,19 @@ func (c *Claims) Has(at *store.Store, table *catalog.Relation, use Use) bool {
 }
 
 const mayUseSQL = `SELECT relation IS NULL OR EXISTS (SELECT FROM pg_roles WHERE pg_has_role($2::text::name, oid, 'MEMBER')
-	AND (has_any_column_privilege(oid, relation, 'SELECT, INSERT, UPDATE') OR has_table_privilege(oid, relation, 'DELETE'))) FROM to_regclass($1) relation`
+	AND (has_column_privilege(oid, relation, 'xmin', 'SELECT')
+		OR NOT $3 AND (has_any_column_privilege(oid, relation, 'SELECT, INSERT, UPDATE') OR has_table_privilege(oid, relation, 'DELETE')))) FROM to_regclass($1) relation`
 
 // RequireRight comes before a reader's first claim, so that a user who can do nothing with a table cannot keep it from being batched.
-func (c *Claims) RequireRight(ctx context.Context, at *store.Store, table *catalog.Relation, user string) error {
-	key, allowed := right{table.OID, user}, false
+// Names says that the statement itself names the column, and so needs the right to read that.
+func (c *Claims) RequireRight(ctx context.Context, at *store.Store, table *catalog.Relation, user string, names bool) error {
+	key, allowed := right{table.OID, user, names}, false
 	if _, known := c.entitled.Load(key); known {
 		return nil
 	}
 	db, err := at.Pool(ctx)
 	if err == nil {
-		err = db.QueryRow(ctx, mayUseSQL, table.Qualified, user).Scan(&allowed)
+		err = db.QueryRow(ctx, mayUseSQL, table.Qualified, user, names).Scan(&allowed)
 	}
 	switch {
 	case err != nil:

@@ -104,12 +104,21 @@ BEGIN
     RETURN true;
 END $$;
 
+-- The application's types that a table's columns have, with those under their domains.
+CREATE FUNCTION cleave.column_types(rel oid, width int) RETURNS oid[] LANGUAGE plpgsql STABLE SET search_path = pg_catalog, pg_temp AS $$
+BEGIN
+    RETURN ARRAY(WITH RECURSIVE types (oid) AS (
+        SELECT atttypid FROM pg_attribute WHERE attrelid = rel AND attnum <= width AND atttypid >= 16384
+        UNION SELECT (SELECT typbasetype FROM pg_type t WHERE t.oid = types.oid) FROM types WHERE oid >= 16384) SELECT oid FROM types WHERE oid >= 16384);
+END $$;
+
 -- Changes with whatever could give a rehearsed statement another outcome, and when the table is emptied or rewritten. It leaves out
 -- columns after width, ordinary indexes and checks, which a batch meets as any write does, and all that is cleave's.
 CREATE FUNCTION cleave.table_digest(rel oid, width int) RETURNS text LANGUAGE plpgsql STABLE
 SET search_path = pg_catalog, pg_temp SET plan_cache_mode = force_generic_plan SET jit = off AS $$
 DECLARE
     family oid[] := ARRAY[rel];
+    types  oid[] := cleave.column_types(rel, width);
     facts  text;
     kind   "char";
 BEGIN
@@ -127,6 +136,7 @@ BEGIN
             WHERE conrelid = ANY (family) AND conislocal AND CASE contype WHEN 'c' THEN cleave.is_code(conbin) ELSE contype = 'f' END ORDER BY 1),
         ARRAY(SELECT concat_ws(' ', t.oid, tgenabled, tgattr, p.oid, prosecdef, md5(cleave.unshared(prosrc))) FROM pg_trigger t JOIN pg_proc p ON p.oid = tgfoid
             WHERE tgrelid = ANY (family) AND NOT tgisinternal AND pronamespace <> 'cleave'::regnamespace ORDER BY 1),
+        ARRAY(SELECT enumlabel FROM pg_enum WHERE enumtypid = ANY (types) ORDER BY oid), -- by which their values travel
         (SELECT coalesce(min(indkey::text) FILTER (WHERE indisprimary), string_agg(DISTINCT indkey::text, ',')) -- what a batch may find its rows by
             FROM pg_index WHERE indrelid = rel AND indisunique AND indisvalid AND num_nonnulls(indexprs, indpred) = 0),
         ARRAY(SELECT indexrelid FROM pg_index WHERE indrelid = rel AND num_nonnulls(indexprs, indpred) > 0 AND EXISTS (
@@ -136,7 +146,8 @@ END $$;
 -- Tells whether any of some functions and types has changed.
 CREATE FUNCTION cleave.versions_of(objects oid[]) RETURNS text LANGUAGE plpgsql STABLE SET search_path = pg_catalog, pg_temp AS $$
 BEGIN
-    RETURN ARRAY(SELECT concat(xmin, ctid) FROM pg_proc WHERE oid = ANY (objects) UNION ALL SELECT concat(xmin, ctid) FROM pg_type WHERE oid = ANY (objects));
+    RETURN ARRAY(SELECT concat(xmin, ctid) FROM pg_proc WHERE oid = ANY (objects) UNION ALL SELECT concat(xmin, ctid) FROM pg_type WHERE oid = ANY (objects)
+        UNION ALL SELECT concat(xmin, ctid) FROM pg_enum WHERE enumtypid = ANY (objects));
 END $$;
 
 -- Gives a table's digest, its number of columns, the functions and types that it uses, and their versions. It is called immutable so that
@@ -144,7 +155,7 @@ END $$;
 CREATE FUNCTION cleave.planned_digest(rel regclass, width int) RETURNS text[] LANGUAGE plpgsql IMMUTABLE SET search_path = pg_catalog, pg_temp AS $$
 DECLARE
     objects oid[] := ARRAY(SELECT tgfoid FROM pg_trigger WHERE tgrelid = rel AND NOT tgisinternal
-        UNION SELECT atttypid FROM pg_attribute WHERE attrelid = rel AND atttypid >= 16384);
+        UNION SELECT unnest(cleave.column_types(rel, width)));
 BEGIN
     RETURN (SELECT ARRAY[CASE relkind WHEN 'r' THEN cleave.table_digest(rel, width) END, relnatts::text, objects::text, cleave.versions_of(objects)]
         FROM pg_class WHERE oid = rel);
