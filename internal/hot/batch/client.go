@@ -94,6 +94,7 @@ func (c *Client) Ask(ctx context.Context, t *Txn, stores []int, r *Request, know
 			}
 		}
 		if reply, err = c.ask(ctx, *t, stores, r, known); err == nil {
+			t.queue, t.notes, t.traces = reply.Queue, nil, nil
 			if reply.Verdict == queue.Granted {
 				t.noteGranted(r.Want, &reply, time.Since(asked))
 			}

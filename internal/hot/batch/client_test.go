@@ -43,3 +43,18 @@ func TestARequestThatItsEndOvertakesIsGrantedToNobody(t *testing.T) {
 	require.Equal(t, queue.Withdrawn, request.reply.Verdict)
 	s.queue.Waiting(func(row string) { t.Errorf("%s is still wanted", row) })
 }
+
+// granting is a coordinator that grants every request.
+type granting struct{ frozen }
+
+func (*granting) Call(context.Context, string, []byte) ([]byte, error) {
+	return encode(&Reply{Queue: "Q", Verdict: queue.Granted}), nil
+}
+
+// A holder would otherwise take its own queue's notes for news, and its own lock for a stranger's.
+func TestAnAnswerNamesTheQueueAndTakesWhatWasReported(t *testing.T) {
+	txn := Txn{id: 1, at: &granting{}, notes: []Note{{Number: 1}}, traces: []Traced{{Row: "row"}}}
+	_, err := (&Client{}).Ask(t.Context(), &txn, nil, &Request{Request: queue.Request{Want: queue.Ticket}}, nil)
+	require.NoError(t, err)
+	require.Equal(t, Txn{id: 1, at: txn.at, queue: "Q"}, txn)
+}
