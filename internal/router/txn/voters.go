@@ -32,7 +32,7 @@ type Effects struct {
 	planned     int64                      // the version of the catalog when it ran its first statement
 	serialReads map[*catalog.Relation]bool // what it has read under SERIALIZABLE
 
-	readUnder *store.Grant // at its first read of a table, if its store is external and has a State.Replicated
+	readUnder []*store.Grant // of each external store with a State.Replicated, when its statements first read there
 
 	declared bool     // it has run DECLARE ... WITH HOLD
 	queried  bool     // it has run a query of the client's
@@ -69,8 +69,11 @@ func with(tables []string, table string) []string {
 // NoteUse records what a statement may do to a participant.
 func (tx *Tx) NoteUse(p *Participant, plan *analyze.Plan) {
 	p.planned, p.DrewNothing = cmp.Or(p.planned, tx.View.Catalog.Version), false
-	if g := p.Store.Last(); p.readUnder == nil && p.Store.External && g != nil && g.State.Replicated != "" && (len(plan.Reads) > 0 || plan.Opaque) {
-		p.readUnder = g
+	for _, rel := range plan.Reads {
+		p.noteRead(tx.View.Place(rel.Group).Store)
+	}
+	if plan.Opaque {
+		p.noteRead(p.Store)
 	}
 	for _, rel := range plan.Writes {
 		p.NoteTable(rel)
@@ -87,6 +90,15 @@ func (tx *Tx) NoteUse(p *Participant, plan *analyze.Plan) {
 	p.MustDecide, p.declared = p.MustDecide || plan.Notifies || plan.Temp || plan.DiffsView || plan.Hold, p.declared || plan.Hold
 	tx.ChangedSettings = tx.ChangedSettings || plan.SessionState
 	tx.SettingsLast = tx.SettingsLast || plan.SessionState && !plan.State.SetsLocally
+}
+
+func (p *Participant) noteRead(at *store.Store) {
+	if at == nil { // its group is in a flip
+		return
+	}
+	if g := at.Last(); g != nil && g.State.Replicated != "" && !slices.ContainsFunc(p.readUnder, func(g *store.Grant) bool { return g.Store == at }) {
+		p.readUnder = append(p.readUnder, g)
+	}
 }
 
 func (p *Participant) noteUnseenWrite() {
@@ -145,13 +157,16 @@ func (tx *Tx) FindWriters() error {
 // and what the transaction has read of that must not be lost while its write elsewhere stays. A voter's own commit sees to that.
 func (tx *Tx) KeepReads(voters []*Participant) error {
 	for _, p := range tx.participants {
-		if p.readUnder != nil && !slices.Contains(voters, p) {
+		for _, read := range p.readUnder {
+			if slices.ContainsFunc(voters, func(voter *Participant) bool { return voter.Store == read.Store }) {
+				continue
+			}
 			ctx, cancel := context.WithTimeout(tx.ctx, store.HoldLimit)
-			g, err := p.Store.Refresh(ctx)
+			g, err := read.Store.Refresh(ctx)
 			cancel()
-			if err != nil || g.Run() != p.readUnder.Run() {
+			if err != nil || g.Run() != read.Run() {
 				return cmp.Or(tx.Interruption(), error(sqlstate.Errorf(sqlstate.Retry,
-					"store %s has lost its primary or its standbys, and perhaps a row that the transaction has read", p.Store.Name)))
+					"store %s has lost its primary or its standbys, and perhaps a row that the transaction has read", read.Store.Name)))
 			}
 		}
 	}

@@ -59,9 +59,30 @@ BEGIN
     END LOOP;
 END $$;
 
+-- Refuses to put another store's table in a published schema, unless the publication was carried there, or a forced flip has left it behind already.
+CREATE FUNCTION cleave.refuse_unfed_tables() RETURNS void LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp SET jit = off AS $$
+DECLARE
+    put record;
+BEGIN
+    FOR put IN SELECT c.oid::regclass AS relation, publication, cleave.coming_group(c.oid) AS grp FROM pg_event_trigger_ddl_commands() e
+        JOIN pg_class c ON (e.classid, e.objid) = (c.tableoid, c.oid) AND relkind IN ('r', 'p') AND relpersistence = 'p'
+        JOIN pg_depend d ON (d.classid, d.objid, refclassid) = (e.classid, e.objid, 'pg_namespace'::regclass) AND cleave.is_recent(d.xmin)
+        JOIN (SELECT pnpubid, pnnspid FROM pg_publication_namespace UNION SELECT publication, schema FROM cleave.listed_schemas WHERE only_group IS NULL) s (publication, schema)
+            ON schema = relnamespace
+    LOOP
+        CONTINUE WHEN put.grp = 0 OR cleave.owns(put.grp) OR EXISTS (SELECT FROM cleave.listed_schemas WHERE publication = put.publication AND put.grp = ANY (gone));
+        IF NOT EXISTS (SELECT FROM pg_publication p, pg_get_publication_tables(pubname) t JOIN cleave.placements ON relation = t.relid
+            WHERE p.oid = put.publication AND group_id = put.grp AND put.relation NOT IN (relation, coalesce(pg_partition_root(relation), relation)))
+        THEN
+            RAISE feature_not_supported USING MESSAGE = format('table %s lives in another store, so the publication of its schema would get none of its changes', put.relation),
+                HINT = 'Use a schema that is not published, and publish the table in the store that owns it.';
+        END IF;
+    END LOOP;
+END $$;
+
 CREATE FUNCTION cleave.follow_publications() RETURNS event_trigger LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
 BEGIN
-    IF NOT EXISTS (SELECT FROM cleave.whole_publications UNION ALL SELECT FROM cleave.listed_schemas) THEN
+    IF NOT EXISTS (SELECT FROM cleave.whole_publications UNION ALL SELECT FROM cleave.listed_schemas UNION ALL SELECT FROM pg_publication_namespace) THEN
         RETURN;
     ELSIF cleave.is_hushed() OR cleave.is_relay() THEN
         RETURN;
@@ -70,7 +91,7 @@ BEGIN
         RAISE feature_not_supported USING MESSAGE = 'this publication stands for all tables, or for all of a schema, so nothing can be taken out of it',
             HINT = 'Make another with the tables that you want.';
     END IF;
-    PERFORM cleave.fill_publications();
+    PERFORM cleave.refuse_unfed_tables(), cleave.fill_publications();
 END $$;
 
 -- Has each publication of a schema that holds one of a group's tables list that schema's tables instead, from the next cleave.fill_publications.
@@ -92,4 +113,4 @@ BEGIN
     END LOOP;
 END $$;
 
-REVOKE ALL ON FUNCTION cleave.coming_group, cleave.alter_publication, cleave.fill_publications, cleave.list_schemas_of FROM PUBLIC;
+REVOKE ALL ON FUNCTION cleave.refuse_unfed_tables, cleave.coming_group, cleave.alter_publication, cleave.fill_publications, cleave.list_schemas_of FROM PUBLIC;

@@ -23,7 +23,7 @@ with cluster("shared", nodes=1, routers=1) as c, plain(settings="-c max_prepared
     add_external(c, "outside", external, "not asked for")
     dsn = c.routers()[0]
     connect(dsn).execute("""CREATE TABLE top (id int PRIMARY KEY); CREATE TABLE middle (id int PRIMARY KEY, top int REFERENCES top);
-        CREATE TABLE bottom (middle int REFERENCES middle); CREATE TABLE other (n int);
+        CREATE TABLE bottom (middle int REFERENCES middle); CREATE TABLE other (n int); CREATE TABLE copies (n int);
         INSERT INTO top VALUES (1), (2); INSERT INTO middle VALUES (1, NULL), (2, 1), (3, 2)""")
     c("group", "create", "g", "--owner", "g", "--tables", "middle,other")
     c("move", "g", "--to", "outside")
@@ -34,11 +34,13 @@ with cluster("shared", nodes=1, routers=1) as c, plain(settings="-c max_prepared
         "a new parent": ("INSERT INTO middle VALUES (7)", "INSERT INTO bottom VALUES (7)"),
         "a new parent, in one snapshot": ("INSERT INTO middle VALUES (8)", "BEGIN ISOLATION LEVEL REPEATABLE READ; INSERT INTO bottom VALUES (8); COMMIT"),
         "a row that was read": ("INSERT INTO other VALUES (5)", "BEGIN; SELECT max(n) FROM other; INSERT INTO top VALUES (5); COMMIT"),
+        "a row that was copied": ("INSERT INTO other VALUES (6)", "INSERT INTO copies SELECT max(n) FROM other"),
         "a changed key": ("UPDATE middle SET top = NULL WHERE id = 2", "DELETE FROM top WHERE id = 1"),
     }
     with busy(dsn, "SELECT count(*) FROM middle", "SELECT count(*) FROM bottom"):
         for _ in range(3):  # so that no first use waits for the standby
             client.execute(cases["an old parent"][1])
+            client.execute(cases["a row that was copied"][1])
             client.execute(cases["a new parent, in one snapshot"][1].replace("8", "1"))
         for name, (first, second) in cases.items():
             time.sleep(0.3)
