@@ -144,8 +144,8 @@ func (all *standbys) offer(node *pgxpool.Config, sb *Standby) bool {
 func (sb *Standby) probe(ctx context.Context) (at logEnd, _ error) {
 	ctx, cancel := context.WithTimeout(ctx, 2*standbyPatience)
 	defer cancel()
-	err := sb.Pool.QueryRow(ctx, `SELECT coalesce((SELECT received_tli FROM pg_stat_wal_receiver WHERE status = 'streaming'), 0),
-		coalesce(pg_last_wal_replay_lsn() - '0/0', 0)`).Scan(&at.timeline, &at.lsn)
+	err := sb.Pool.QueryRow(ctx, `SELECT coalesce((SELECT received_tli FROM pg_stat_wal_receiver WHERE status = 'streaming' AND (SELECT store FROM cleave.meta) = $1), 0),
+		coalesce(pg_last_wal_replay_lsn() - '0/0', 0)`, sb.Store.Name).Scan(&at.timeline, &at.lsn)
 	sb.replay.Store(&at)
 	return at, err
 }

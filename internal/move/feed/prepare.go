@@ -75,7 +75,7 @@ func Confirm(ctx context.Context, owner *store.Store, group int) error {
 func (t *Turn) Carry(ctx context.Context, to *store.Store, name string) error {
 	var waiting bool
 	var slots []string
-	err := t.source.QueryRow(ctx, `SELECT $1 IN (SELECT group_id FROM cleave.held_feeds), ARRAY(SELECT slot::text FROM cleave.feed_readers)`, t.group).Scan(&waiting, &slots)
+	err := t.source.QueryRow(ctx, `SELECT $1 IN (SELECT group_id FROM cleave.held_feeds)`, t.group).Scan(&waiting)
 	if err != nil {
 		return err
 	} else if waiting {
@@ -91,6 +91,9 @@ func (t *Turn) Carry(ctx context.Context, to *store.Store, name string) error {
 	}
 	if len(publications) == 0 {
 		return t.Forget(ctx, to)
+	}
+	if err := t.source.QueryRow(ctx, `SELECT ARRAY(SELECT slot::text FROM cleave.feed_readers)`).Scan(&slots); err != nil { // after the digest
+		return err
 	}
 	for _, slot := range slots {
 		if firstCopy.MatchString(slot) {

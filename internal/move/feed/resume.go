@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"hash/crc32"
+	"maps"
 	"regexp"
 	"slices"
 	"strings"
@@ -30,7 +31,7 @@ func hiddenSlot(group int) string { return fmt.Sprint("cleave_feed_", group) }
 // firstCopy matches the slots by which a subscriber copies a table.
 var firstCopy = regexp.MustCompile(`^pg_\d+_sync_\d+`)
 
-// Feed is one reader's way on, in a group's new owner. Slots whose names differ only in cleave's ending are one reader's.
+// Feed is one reader's way on, in a group's new owner. Slots whose names differ only in cleave's ending are taken for one reader's if any of them is idle.
 type Feed struct {
 	Slot         string   `json:"slot"`
 	Publications []string `json:"publications"`
@@ -130,13 +131,23 @@ func enlist(ctx context.Context, stores *store.Set, owner *store.Store, group in
 		return err
 	}
 	var successors, slots, publications []string
+	idle, taken := map[string]bool{}, map[string]bool{}
 	for slot, command := range readers {
+		stem := carried.ReplaceAllString(slot, "")
+		idle[stem] = idle[stem] || command == ""
+	}
+	for _, slot := range slices.Sorted(maps.Keys(readers)) {
+		command, stem := readers[slot], carried.ReplaceAllString(slot, "")
 		next, err := successor(slot, suffix)
+		if taken[next] && !idle[stem] { // each is known to read its own publications
+			next, err = successor(slot+"_", suffix[1:])
+		}
 		if err != nil { // it came too late to be refused
 			next = fmt.Sprintf("feed_%x%s", crc32.ChecksumIEEE([]byte(slot)), suffix)
 		}
 		for publication, original := range originals {
 			if mayRead(command, original) && !firstCopy.MatchString(slot) {
+				taken[next] = true
 				successors, slots, publications = append(successors, next), append(slots, slot), append(publications, publication)
 			}
 		}
@@ -182,19 +193,20 @@ func (f *Feed) look(ctx context.Context, stores *store.Set, group int, slot stri
 		return 0, err
 	}
 	var gone, spoiled, failedOver, younger bool
-	err = db.QueryRow(ctx, `SELECT coalesce($2::text::pg_lsn - confirmed_flush_lsn, 1), slot_name IS NULL, wal_status IS NOT DISTINCT FROM 'lost',
+	err = db.QueryRow(ctx, `SELECT coalesce($2::text::pg_lsn - confirmed_flush_lsn, 1), slot_name IS NULL OR cleave.timeline() = $3 AND stats_reset IS NULL, wal_status IS NOT DISTINCT FROM 'lost',
 			cleave.timeline() <> $3, EXISTS (SELECT FROM cleave.slots WHERE name = $1 AND since > $2::pg_lsn)
-		FROM (SELECT) one LEFT JOIN pg_replication_slots ON slot_name = $1`, slot, f.Until, f.Timeline).Scan(&behind, &gone, &spoiled, &failedOver, &younger)
+		FROM (SELECT) one LEFT JOIN (pg_replication_slots JOIN pg_stat_replication_slots USING (slot_name)) ON slot_name = $1`,
+		slot, f.Until, f.Timeline).Scan(&behind, &gone, &spoiled, &failedOver, &younger)
 	switch {
 	case err != nil:
 		return 0, err
 	case failedOver && (gone || younger):
 		f.Lost, f.Unread = fmt.Sprintf("store %s has failed over, and lost slot %s before that was read to its end", f.Source, slot), nil
+	case gone:
+		f.Dropped = slot
 	case behind <= 0:
 	case spoiled:
 		f.Lost, f.Unread = fmt.Sprintf("slot %s fell further behind than store %s keeps its log", slot, f.Source), nil
-	case gone:
-		f.Dropped = slot
 	default:
 		return behind, nil
 	}

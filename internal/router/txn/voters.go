@@ -93,7 +93,7 @@ func (tx *Tx) NoteUse(p *Participant, plan *analyze.Plan) {
 }
 
 func (p *Participant) noteRead(at *store.Store) {
-	if at == nil { // its group is in a flip
+	if at == nil || !at.External { // it is nil in a flip
 		return
 	}
 	if g := at.Last(); g != nil && g.State.Replicated != "" && !slices.ContainsFunc(p.readUnder, func(g *store.Grant) bool { return g.Store == at }) {

@@ -48,6 +48,7 @@ BEGIN
             UNION ALL
             SELECT pnpubid, c.oid, c.oid::text FROM pg_publication_namespace JOIN pg_class c ON relnamespace = pnnspid AND relkind IN ('r', 'p')
         ) e (publication, rel, entry) ON publication = p.oid WHERE (SELECT group_id FROM cleave.placements WHERE relation = rel) = grp ORDER BY 1);
+        facts := facts || ARRAY(SELECT DISTINCT 'a first copy' FROM cleave.feed_readers WHERE facts <> '{}' AND slot ~ '^pg_\d+_sync_');
     END IF;
     RETURN md5(facts::text);
 END $$;
@@ -128,8 +129,12 @@ CREATE FUNCTION cleave.end_feeds(grp int) RETURNS void LANGUAGE plpgsql SET sear
 DECLARE
     ddl text;
 BEGIN
-    UPDATE cleave.feed_turns SET (readers, until, timeline) = ((SELECT jsonb_object_agg(slot, command) FROM cleave.feed_readers), pg_current_wal_flush_lsn(), cleave.timeline())
+    UPDATE cleave.feed_turns SET (readers, until, timeline) = ((SELECT jsonb_object_agg(slot, command) FROM (TABLE cleave.feed_readers
+            UNION ALL -- a new primary may have yet to make them again
+            SELECT name, '' FROM cleave.slots s WHERE s.timeline <> cleave.timeline() AND plugin = 'pgoutput' AND name !~ '^cleave_(feed_|keeper)') r),
+        pg_current_wal_flush_lsn(), coalesce((SELECT min(s.timeline) FROM cleave.slots s), cleave.timeline()))
     WHERE group_id = grp AND grp IN (SELECT f.group_id FROM cleave.leaving_feeds f);
+    PERFORM pg_stat_reset_replication_slot(slot) FROM cleave.feed_readers WHERE FOUND; -- which tells it from a later slot of its name
     UPDATE cleave.listed_schemas l SET gone = gone || grp FROM pg_publication p
     WHERE p.oid = l.publication AND pubname IN (SELECT f.publication FROM cleave.leaving_feeds f WHERE group_id = grp);
     FOR ddl IN

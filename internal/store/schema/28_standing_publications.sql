@@ -32,7 +32,8 @@ FROM cleave.listed_schemas l JOIN pg_class c ON schema IN (relnamespace, 0) AND 
 JOIN pg_namespace n ON n.oid = relnamespace AND nspname NOT IN ('pg_catalog', 'information_schema', 'cleave')
 WHERE CASE WHEN NOT EXISTS (SELECT FROM pg_publication_rel JOIN cleave.listed_schemas kin ON kin.publication = prpubid WHERE (kin.family, prrelid) = (l.family, c.oid))
         AND NOT (relispartition AND schema IN (0, (SELECT relnamespace FROM pg_class WHERE oid = pg_partition_root(c.oid))))
-    THEN (SELECT cleave.owns(grp) AND grp <> ALL (gone) AND grp = coalesce(only_group, grp) FROM cleave.coming_group(c.oid) grp) END;
+    THEN (SELECT cleave.owns(grp) AND grp <> ALL (gone) AND (grp = coalesce(only_group, grp)
+        OR EXISTS (SELECT FROM pg_publication_rel JOIN cleave.placed ON relation = prrelid WHERE prpubid = l.publication AND group_id = grp)) FROM cleave.coming_group(c.oid) grp) END;
 
 CREATE FUNCTION cleave.alter_publication(publication oid, change text) RETURNS void LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
 BEGIN
