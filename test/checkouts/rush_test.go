@@ -60,7 +60,7 @@ func (t *trial) rushWith(orders []order, midway func()) {
 		}
 	})
 	for i, a := range attempts {
-		if t.resolve(a); missed[i] > 0 && a.committed {
+		if t.resolve(a); missed[i] > 0 {
 			t.report(later, "another client then missed %v units of the orders ahead of:\n%s", missed[i], transcript(a))
 		}
 	}
@@ -96,9 +96,9 @@ func TestRushesThroughFaults(t *testing.T) {
 	victims := []string{cluster.Dev.Config.Routers[1].Name, cluster.Dev.Config.Coordinators[0].Name, "", ""}
 	for i, c := range checkouts {
 		for _, f := range conduct(c, subject, reference, func(tr *trial, plain *site) {
-			metric := c.own(`cleave_hot_deferred_total\{table="public.@stock"\}`)
+			metric := c.own(c.pick("kind", `cleave_hot_slow_total\{.*`, map[string]string{"blind": `cleave_hot_deferred_total\{`}) + `table="public.@stock"\}`)
 			before, deadline := cluster.Metric(router, metric), time.Now().Add(2*time.Minute)
-			for tr.rush(nil); c.is("kind", "blind") && cluster.Metric(router, metric) == before; {
+			for tr.rush(nil); cluster.Metric(router, metric) == before; {
 				require.True(t, time.Now().Before(deadline), "%s: no rush has raised %s", c, metric)
 				tr.rush(nil)
 			}

@@ -7,7 +7,7 @@ from collections import Counter
 
 import psycopg
 from crowd import answer, cluster, connect, verdict
-from turns import SCHEMA, TAKE, until
+from turns import SCHEMA, TAKE, holders, until
 
 # Each is true, or a duplicate, if the order before turn {0} shows.
 READERS = {
@@ -62,8 +62,8 @@ with cluster("shared,s1", nodes=3, routers=2) as c:
             read[kind] += wrong is not None
 
     def goes_on(each: int) -> None:
-        before = read.copy()
-        until(lambda: all(read[kind] > before[kind] + each for kind in READERS), "the orders have stopped")
+        before, handed = read.copy(), holders(c)
+        until(lambda: holders(c) > handed + 12 * each and all(read[kind] > before[kind] + each for kind in READERS), "the orders have stopped")
 
     shoppers = [threading.Thread(target=shop, args=[routers[n % 2]], daemon=True) for n in range(10)]
     for shopper in shoppers:

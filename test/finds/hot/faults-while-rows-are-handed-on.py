@@ -6,7 +6,7 @@ import time
 
 import psycopg
 from crowd import cluster, connect, verdict
-from turns import SCHEMA, TAKE, until
+from turns import SCHEMA, TAKE, holders, until
 
 with cluster("shared,s1", nodes=3, routers=2) as c:
     routers, done = c.routers(), threading.Event()
@@ -38,8 +38,8 @@ with cluster("shared,s1", nodes=3, routers=2) as c:
                 time.sleep(0.02)
 
     def goes_on() -> None:
-        orders = len(placed)
-        until(lambda: len(placed) > orders + 60, "rows are no longer handed on")
+        orders, handed = len(placed), holders(c)
+        until(lambda: len(placed) > orders + 60 and holders(c) > handed + 20, "rows are no longer handed on")
 
     shoppers = [threading.Thread(target=shop, args=[routers[n % 2]], daemon=True) for n in range(10)]
     for shopper in shoppers:

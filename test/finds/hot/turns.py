@@ -1,5 +1,7 @@
 """What some scripts share: a checkout that is shown its row's value, and a crowd of those."""
+import re
 import time
+import urllib.request
 from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
 
@@ -13,6 +15,12 @@ CREATE TABLE sales (buyer int REFERENCES buyers, product int, turn int, UNIQUE (
 TAKE = "UPDATE stock SET sold = sold + 1 WHERE id = {} RETURNING sold"
 
 
+def holders(c: Cluster) -> int:
+    """How many transactions have had a hot row from the queue so far."""
+    pages = [urllib.request.urlopen(f"http://{r['http']}/metrics").read().decode() for r in c.status()["routers"]]
+    return sum(int(n) for page in pages for n in re.findall(r"^cleave_hot_slow_total{.*} (\S+)$", page, re.M))
+
+
 def until(holds: Callable[[], object], what: str) -> None:
     deadline = time.time() + 90
     while not holds():
@@ -21,7 +29,11 @@ def until(holds: Callable[[], object], what: str) -> None:
 
 
 def throng(c: Cluster, *statements: str) -> None:
-    """Sends the first router a crowd of such transactions."""
-    router = c.routers()[0]
-    with ThreadPoolExecutor(6) as pool:
-        list(pool.map(lambda _: run(router, ["BEGIN", *statements, "COMMIT"] * 12), range(6)))
+    """Sends the first router crowds of such transactions, until those go through the queue."""
+    router, before = c.routers()[0], holders(c)
+
+    def queues() -> bool:
+        with ThreadPoolExecutor(6) as pool:
+            list(pool.map(lambda _: run(router, ["BEGIN", *statements, "COMMIT"] * 12), range(6)))
+        return holders(c) > before
+    until(queues, "the table did not get hot")
