@@ -28,10 +28,9 @@ func (c *Clock) AwaitFirstQuery(clientSpeaks func(within time.Duration) bool) {
 		if c.late = !clientSpeaks(clockSlack); !c.late {
 			return
 		}
-		likely := c.mayNeedOwnTime() && (c.usedFirst || !c.deferral.Crowded()) // or too many would guess at once
-		if len(tx.Participants()) == 0 && (c.lateFor != nil || likely || !c.avoidedFirst && pauses()) {
+		unlikely := !c.mayNeedOwnTime() || !c.usedFirst && c.deferral.Crowded() // or too many would guess at once
+		if len(tx.Participants()) == 0 && (c.lateFor != nil || !c.avoidedFirst && (!unlikely || pauses())) {
 			c.from = c.beginAhead(cmp.Or(c.lateFor, c.Stores.First()), false)
-			c.ahead = c.from != nil
 		}
 	}
 	for needed := range c.neededClocks.Range {
@@ -67,10 +66,10 @@ func (c *Clock) beginAhead(at *store.Store, likely bool) *txn.Participant {
 	return p
 }
 
-// chooseSpare takes the time of the spare that is wanted, if any, and gives up the others.
-func (c *Clock) chooseSpare(wanted *store.Store) {
+// chooseSpare takes the time of the spare that the transaction's habit names, if it is wanted, and gives up the others.
+func (c *Clock) chooseSpare(wanted bool) {
 	for _, p := range c.spares {
-		if p.Store == wanted && !p.Lost() {
+		if wanted && p.Store == c.habit.ownTime.Load() && !p.Lost() {
 			c.from = p
 		} else if p.OnlyBegun() {
 			c.Tx.Drop(p)

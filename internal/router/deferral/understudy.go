@@ -2,6 +2,7 @@ package deferral
 
 import (
 	"context"
+	"errors"
 	"log/slog"
 	"time"
 
@@ -87,7 +88,11 @@ func (u *understudy) describe(sql string, oids []uint32) (*described, error) {
 	if err := u.adopt(ctx, conn); err != nil {
 		return nil, err
 	}
-	return u.describeOn(conn, u.next, sql, oids)
+	told, err := u.describeOn(conn, u.next, sql, oids)
+	if err == nil && !told.resolved.Listed { // which must not be kept, since a follower's guard runs code of its own
+		return nil, errors.New("only the table's owner can tell what the statement uses")
+	}
+	return told, err
 }
 
 // adopt does for a connection what its session's transaction would.
