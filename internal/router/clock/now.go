@@ -26,7 +26,7 @@ import (
 //
 // Any other store is given it: a statement takes it as a parameter, and stored code through cleave.set_time. That misses a keyword
 // such as CURRENT_TIMESTAMP in the first store's definitions, which stay as clients wrote them. A transaction that runs such code
-// must take its time from that store. So where the schema has such code, every transaction does, unless it defers in a crowd.
+// must take its time from that store. The router foresees that by habit.
 
 const (
 	// clockSlack is how long after BEGIN a store's time still counts as BEGIN's.
@@ -38,9 +38,10 @@ const (
 	// pauseLimit leaves time to begin in a store before that.
 	pauseLimit = lateLimit / 2
 
-	habitLength = 4096 // transactions that take a store's time after the last one that needed it
-	maxHabits   = 4096
-	maxTexts    = 64 // of one plan, that differ even without their literals
+	firstGuesses = 32   // transactions of a new kind that take the first store's time, in case they need it
+	habitLength  = 4096 // transactions that take a store's time after the last one that needed it
+	maxHabits    = 4096
+	maxTexts     = 64 // of one plan, that differ even without their literals
 )
 
 // Clock gives each of a session's transactions one time.
@@ -184,7 +185,11 @@ func (c *Clock) timeMemoOf(plan *analyze.Plan) *timeMemo {
 	}
 	memo = &timeMemo{habit: &habit{}}
 	memo.rewritten, _ = lru.New[string, txtime.Timed](maxTexts)
-	if known, ok, _ := c.habits.PeekOrAdd(plan.Shape, memo.habit); ok {
+	memo.habit.ownTime.Store(c.Stores.First())
+	if c.mayNeedOwnTime() {
+		memo.habit.left.Store(firstGuesses)
+	}
+	if known, ok, _ := c.habits.PeekOrAdd(plan.Shape, memo.habit); ok && known.left.Load() >= memo.habit.left.Load() {
 		memo.habit = known // it outlasts a schema change
 	}
 	c.habits.Add(plan.Shape, memo.habit)
@@ -318,46 +323,32 @@ func (c *Clock) spansStores(r *state.Request) bool {
 	return len(homes) > 1
 }
 
-// likelySource returns the store whose own time the transaction may come to need, or nil.
-func (c *Clock) likelySource() *store.Store {
-	switch {
-	case c.habit.left.Load() > 0:
-		c.habit.left.Add(-1)
-		return c.habit.ownTime.Load()
-	case c.mayNeedOwnTime():
-		return c.Stores.First()
-	}
-	return nil
-}
-
 // chooseClock comes before a transaction's first statement.
 func (c *Clock) chooseClock(r *state.Request) error {
 	tx := &c.Tx
 	c.habit = c.timeMemoOf(r.Plan).habit
-	var at *store.Store
-	learnt := c.habit.left.Load() > 0
-	if tx.Isolation != txn.Serializable {
-		at = c.likelySource()
-	}
-	c.chooseSpare(at)
+	c.chooseSpare(c.habit.left.Load() > 0 && tx.Isolation != txn.Serializable)
 	if c.from != nil && c.from.Lost() && c.from.OnlyBegun() && len(tx.Log) == 0 { // see AwaitFirstQuery
 		c.Tx.Drop(c.from)
 	}
 	if c.from != nil {
+		c.habit.left.Add(-min(c.habit.left.Load(), 1))
 		return nil
 	}
-	if c.message.time != nil && !learnt { // an earlier transaction of the same query string has used it
+	if c.message.time != nil && c.habit.left.Load() <= firstGuesses { // an earlier transaction of the same query string has used it
 		c.now = c.message.time
 		return nil
 	}
 	// A flip could take the statement to another store, whose time it would then read.
 	moving := c.Tx.View.AnyMoving() && slices.ContainsFunc(slices.Concat(r.Reads, r.Writes), func(rel *catalog.Relation) bool { return c.Tx.View.Place(rel.Group).Peer != "" })
-	if at != nil && (moving || len(c.Tx.View.Owners) > 1) && (learnt || !c.late) && at.Last().Valid() && !c.missed(at) &&
-		(moving || !c.RunsOnlyAt(r.Plan, at) || r.Opaque && at.Index != 0) {
-		c.from = tx.Participant(at)
-		err := c.readClock()
-		c.unused = true
-		return err
+	if left := c.habit.left.Load(); (moving || len(c.Tx.View.Owners) > 1) && tx.Isolation != txn.Serializable && (left > firstGuesses || left > 0 && !c.late) {
+		c.habit.left.Add(-1)
+		if at := c.habit.ownTime.Load(); at.Last().Valid() && !c.missed(at) && (moving || !c.RunsOnlyAt(r.Plan, at) || r.Opaque && at.Index != 0) {
+			c.from = tx.Participant(at)
+			err := c.readClock()
+			c.unused = true
+			return err
+		}
 	}
 	if c.late {
 		c.now = binaryTime(tx.Started)
@@ -371,16 +362,13 @@ func (c *Clock) chooseClock(r *state.Request) error {
 func (c *Clock) chooseDeferredClock(r *state.Request) error {
 	tx := &c.Tx
 	c.habit, c.deferring = c.timeMemoOf(r.Plan).habit, true
-	at := c.likelySource()
-	needs := at != nil && (c.habit.deferring.Load() > 0 && c.habit.deferring.Add(-1) >= 0 || c.habit.guessesInACrowd() || !c.deferral.Crowded())
-	if !needs {
-		at = nil
-	}
-	c.chooseSpare(at)
+	guesses := c.habit.left.Load() > 0 && c.habit.left.Add(-1) >= 0 && (c.habit.guessesInACrowd() || !c.deferral.Crowded())
+	needs := c.habit.deferring.Load() > 0 && c.habit.deferring.Add(-1) >= 0 || guesses
+	c.chooseSpare(needs)
 	if c.from != nil && c.from.OnlyBegun() && (c.from.Lost() || !needs && len(tx.Log) == 0) { // see AwaitFirstQuery
 		c.Tx.Drop(c.from)
 	}
-	if c.from == nil && needs && at.Last().Valid() && !c.missed(at) {
+	if at := c.habit.ownTime.Load(); c.from == nil && needs && at.Last().Valid() && !c.missed(at) {
 		c.from = tx.Participant(at)
 	}
 	return c.readClock()

@@ -31,6 +31,7 @@ func (c *Clock) AwaitFirstQuery(clientSpeaks func(within time.Duration) bool) {
 		unlikely := !c.mayNeedOwnTime() || !c.usedFirst && c.deferral.Crowded() // or too many would guess at once
 		if len(tx.Participants()) == 0 && (c.lateFor != nil || !c.avoidedFirst && (!unlikely || pauses())) {
 			c.from = c.beginAhead(cmp.Or(c.lateFor, c.Stores.First()), false)
+			c.ahead = c.from != nil
 		}
 	}
 	for needed := range c.neededClocks.Range {

@@ -190,7 +190,7 @@ type Function struct {
 	Arguments     string // as in CREATE FUNCTION
 	Result        string // likewise; empty for a procedure
 	Source        string
-	Shared        string       // its source in every store but the first, if that may have a keyword
+	Shared        string       // its source in every store but the first, if that may keep a keyword
 	Definer       string       // its owner, if it runs as that role
 	Path          []string     // its own search_path; nil if it runs under the caller's
 	Sets          []string     // the names in its SET clauses

@@ -138,6 +138,8 @@ SELECT json_build_object(
         CASE WHEN NOT builtin THEN pg_get_function_result(p.oid) END AS result,
         CASE WHEN NOT builtin THEN prosrc END AS source, CASE WHEN prosecdef THEN pg_get_userbyid(proowner) END AS definer,
         CASE WHEN NOT builtin AND lanname IN ('sql', 'plpgsql') AND e.oid IS NULL AND prosrc ~* 'current_(date|time)|localtime'
+            AND regexp_replace(prosrc, '([-+*/=<>(,|]|\m(select|return|when|then|else|and|or|between|where|if|using|default))\s*(current_(date|time)|localtime)', '', 'gi')
+                ~* 'current_(date|time)|localtime' -- one that follows such a token is always replaced, and to ask is slow
             THEN cleave.shared(prosrc COLLATE "default") END AS shared,
         CASE WHEN NOT builtin THEN concat(prosqlbody, proargdefaults,
             ' :funcid ' || a.aggtransfn::oid, ' :funcid ' || a.aggfinalfn::oid) END AS tree
