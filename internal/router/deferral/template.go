@@ -47,9 +47,9 @@ type described struct {
 	trees     string // until they are resolved
 }
 
-// Notice takes those of cleave.show_trees.
+// Notice takes those of cleave.show_trees. One with a context is of a query that runs within the parse, as those of a follower's guard do.
 func (told *described) Notice(n *pgconn.Notice) {
-	if n.SeverityUnlocalized == "LOG" {
+	if n.SeverityUnlocalized == "LOG" && n.Where == "" {
 		told.trees += n.Detail
 	}
 }

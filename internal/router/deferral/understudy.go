@@ -2,7 +2,6 @@ package deferral
 
 import (
 	"context"
-	"errors"
 	"log/slog"
 	"time"
 
@@ -88,11 +87,7 @@ func (u *understudy) describe(sql string, oids []uint32) (*described, error) {
 	if err := u.adopt(ctx, conn); err != nil {
 		return nil, err
 	}
-	told, err := u.describeOn(conn, u.next, sql, oids)
-	if err == nil && !told.resolved.Listed { // which must not be kept, since a follower's guard runs code of its own
-		return nil, errors.New("only the table's owner can tell what the statement uses")
-	}
-	return told, err
+	return u.describeOn(conn, u.next, sql, oids)
 }
 
 // adopt does for a connection what its session's transaction would.
