@@ -147,6 +147,16 @@ One entry for each design decision: the problem, the options with their numbers,
 | [manual](manual.md) | What misled a new reader of the manual, and what did it leave out to stay short? |
 | [test-queue](test-queue.md) | How do all the tests run in a quarter of an hour? |
 
+## What was taken back, and what is left
+
+| Entry | Question |
+| --- | --- |
+| [no-loans](no-loans.md) | Can loans keep P6? |
+| [resolved](resolved.md) | How is a statement known to be safe to defer? |
+| [second-reading](second-reading.md) | Were tests weakened, and are the limits real? |
+| [second-runs](second-runs.md) | Where does a router run a statement twice, or skip a barrier? |
+| [untried](untried.md) | Which known bugs has nobody worked on? |
+
 ## Words
 
 The code, the metrics and these entries use the words of [the glossary](../docs/glossary.md), and these as well. Some are older names that stored objects keep.

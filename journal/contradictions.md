@@ -19,3 +19,13 @@ A model read the documents of 0.2.0 against each other, and found 24 places. Eac
 | X104, X105, X107, X108, X109, X111, X112, X113 | A page said "everywhere", "any", "every" or "nothing", and another had an exception. | The text. |
 | X106 | Other work goes on while a store is down, but for `REPEATABLE READ` and DDL. | The system for the first, which leaves that store out. The text for DDL. |
 | X110 | The alert for long stalls averaged them away. | [The rule](bugs/X110.md) |
+
+## At 43e2907f
+
+A model found twelve more. Those on a missing coordinator, materialized views, direct connections, the causes of `40001`, a flip that gives up and `--router` are settled in the text.
+
+| The contradiction | Settled by |
+| --- | --- |
+| A read on a standby kept no lock for its transaction. | The system. Only a whole transaction goes there. |
+| `lock_timeout`, `pg_settings`, a lost cancel, the time for unlogged tables, and P5 with one node lost | Not settled. They are among the README's known issues. |
+| The design allows one difference, and the guarantees list four. | Not settled. Only `xmin` after a flip has [a proof that was checked](second-reading.md). |

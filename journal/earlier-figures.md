@@ -1,4 +1,4 @@
-# The figures of 0.1.0 to 0.3.0
+# The figures of earlier versions
 
 [Benchmarks](../docs/benchmarks.md) has today's. Each store is three nodes of PostgreSQL 15, with quorum commit, fsync and default settings.
 *The baseline* is commit 0e4e7fc, which commits every order by [plain two-phase commit](baseline.md). The figures for 0.2.0 are those of commit 4c74281.
@@ -218,3 +218,76 @@ At that rate 3 TB would take 18 hours to copy and 9 to verify. Expect more, beca
 | 1,000, with a round trip of 1 ms | 1 | 68 | 179 | None |
 
 The long locking checkout placed 180-197 orders a second, against 498-540 unsplit. Why one unsplit store later placed 796-832 is not known.
+
+## With loans and wide batching
+
+These are from before [loans](no-loans.md) and [much batching](resolved.md) were taken out.
+
+Unless a section says otherwise, everything runs on one virtual machine with 32 cores, the clients too, and every answer is checked. Each store is three nodes of PostgreSQL 15,
+with quorum commit, fsync and default settings. Foreign keys cross between the stores. A range is that of three runs.
+The pipelined checkout, the locking one at 1 ms, the sale of 7,000, the point reads, the flips with no delay and the copying were timed at 7fe23a0 or shortly before.
+
+### A sale day
+
+pgbench orders two of 300 products (Zipf 1.0) through two routers, with unnamed statements on 768 connections. The day mixes three checkouts that never read the stock.
+For every 100 orders it adds 200 product pages, 21 joins across stores, 4 amendments and a restock. Arrivals are open loop, from a cold start through three moves, a reversal and the finishes.
+
+| Orders a second, for 60 s | Runs | Median, ms | p99, ms | Failed |
+| --- | --- | --- | --- | --- |
+| 1,500 | 3 | 31-32 | 65-111 | None |
+| 2,500 | 1 | 39 | 161 | None |
+| 1,000, with a round trip of 1 ms | 1 | 66 | 161 | None |
+| 2,000, with the triggers and row security below; 1,756-1,954 were placed | 3 | 1,138-3,933 | 3,531-8,402 | None |
+
+**The aim of 5,000 at a p99 of 100 ms is missed.** The slowest run at 1,500 had a busy host.
+
+### Checkouts
+
+Each runs by itself for 4 s in a closed loop, at the better of two numbers of clients, in turn with one unsplit store.
+
+| The checkout | Unsplit, orders/s | Split | Ratio |
+| --- | --- | --- | --- |
+| Updates a guarded counter | 1,217-1,431 | 5,050-6,292 | 3.5-5.2 |
+| Sends one pipeline | 1,827-2,062 | 4,620-5,245 | 2.5-2.7 |
+| Meets four more triggers, row security, natural keys and a function in a default | 1,174-1,214 | 2,385-2,687 | 2.0-2.3 |
+| Locks its stock | 1,111-1,242 | 821-902 | 0.70-0.74 |
+| The same with a round trip of 1 ms, in one run | 292 | 299 | 1.0 |
+| Locks it, and has ten statements to go | 796-832 | 196-251 | 0.25-0.32 |
+
+### The flash sale
+
+    make bench ARGS="--rate 5000"
+
+[The sample shop](../docs/shop.md#the-benchmark) goes through a whole split at 5,000 orders a second with a p99 of 63-64 ms in two runs, and at 7,000 with 116 ms in one. No order failed.
+
+### Point reads
+
+    make build && scripts/with-postgres scripts/bench-reads
+
+pgbench runs 64 clients against a moved table, for 2 s at a time.
+
+| Thousands a second | Direct | One router | The router's CPU for each, µs |
+| --- | --- | --- | --- |
+| Prepared read | 239-267 | 62-72 | 78-89 |
+| The same with 256 clients | 245-263 | 98-142 | 56-78 |
+| Unnamed read | 144-155 | 60-71 | 78-91 |
+| Unnamed write | 21-26 | 11.5-15 | 328-371 |
+
+### Flips
+
+In the sale day of 1,000 orders a second, 15 flips stalled their writers for 47-64 ms. With a round trip of 1 ms, on a busy host, they took 122-199 ms.
+
+### Copying
+
+    scripts/bench-big-table 5000000
+
+Two stores with no standbys copy and check a table with three indexes, under 10,000 writes a second. The comparison is PostgreSQL's logical replication, with a check at rest.
+
+| | cleave | Logical replication |
+| --- | --- | --- |
+| 5 million rows, four runs | 12-17 s | 22-31 s |
+| The writers' p99 meanwhile, which was 5-9 ms | 13-42 ms | No change |
+| 50 million rows on four busy cores, one run | 309 s | |
+| The same, kept out of the kernel's cache | 594 s, and **the writers fell 18 s behind** | |
+
+While a group is moving, its peak write rate is 19-28% lower, by `BenchmarkCapture`.

@@ -21,6 +21,8 @@ and a second implementation of whole-number arithmetic. So did three causes of `
 
 A checkout that locks its stock or returns it is a holder again, as it is by default at 43e2907f. With loans it had reached about 0.7 of one PostgreSQL's rate, and as a holder it had about 0.3.
 
+The removal also deleted one line that it should have kept, by which a transaction learns its queue's name. Orders with no rival then got `40001` now and then, until the tests of the contract showed it.
+
 ## Tests
 
 `hot/borrower-outlives-the-order-ahead.py` makes the order ahead fail, and expects the next client to be shown the value without it. With loans it was shown one that never existed.

@@ -75,4 +75,22 @@ Pass 11 tried those fixes for about 20 minutes, on saturated cores and mostly on
 
 The worst was caused by a fix: a counter of direct inserts drew from a sequence, which changed `lastval()`. The repairs after that pass were only tried again by their finders.
 
+Pass 12 tried 43e2907f, and left 107 scripts: 35 losses, holes or outages, 42 wrong answers and 30 others. All are in `test/finds`.
+Pass 13 tried d280fe04 for about 50 minutes, and pass 14 the fixes of both, for about half an hour each. Their cores were saturated, so neither judged a stall.
+
+| Pass | Part | Losses, holes and outages | Wrong answers | Others | Caused by a fix |
+| --- | --- | --- | --- | --- | --- |
+| 13 | The core, with a record | 8 | 6 | 2 | |
+| 13 | Clients and feeds | 6 | 0 | 4 | |
+| 13 | The operator's tools | 5 | 2 | 2 | |
+| 14 | Moves | 2 | 1 | 1 | 1, perhaps 2 |
+| 14 | Recovery and rights | 3 | 5 | 0 | 5 |
+| 14 | Hot rows | 1 | 7 | 1 | 1 |
+| 14 | SQL and time | 1 | 3 | 5 | 8 |
+| 14 | Feeds, standbys and nodes | 6 | 1 | 0 | 2 likely, and 2 are gaps in one |
+
+The records of pass 13 had 102 faults and 81 flips, and lost no acknowledged write. One run broke the checker's rule on a ledger's order, perhaps for equal times in the checker; that is not traced.
+In pass 14, 42 flips beside migrations and nine killed primaries lost no row, and 65,000 orders under 26 faults lost nothing.
+It did not try the fixes of barriers under concurrency, of unlogged tables or of slow disks, and ran mostly on PostgreSQL 15. Nobody from outside has tried the repairs that followed it.
+
 **Every pass found new bugs, so more are to be expected.** No record of 500 faults has been made after the last fix. Nobody has tried monotonic clocks that drift.

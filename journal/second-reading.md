@@ -1,0 +1,46 @@
+# Were tests weakened, and are the limits real?
+
+A model that wrote none of the changes read commit 0f0947b5 against d280fe04, and two earlier edits against 43e2907f. Nothing was run, except where a row says so.
+
+## Tests that were changed or removed
+
+| Test | Verdict |
+| --- | --- |
+| `hot/borrower-outlives-the-order-ahead` | **Weakened.** It takes any outcome of the first `COMMIT`, and never proves that the order ahead fails. |
+| `TestRushesThroughFaults` (three kinds of four), `faults-while-rows-are-handed-on`, `every-reader-sees-…`, the users of `turns.throng` | **Weakened.** Loads and faults are the same, and two scripts excuse less. But nothing shows any more that the row was hot. The rush also still excuses what a checkout saw before it failed. |
+| Two scripts on guesses and licences, `loans.py`, `loan.pml`, the simulation's borrowers | Went with loans. |
+| `recall_test`, `block_test`, `reserved_ids_grow_old`, the end of `a_careful_batch_draws_late`, the habit's cap, the simulation's outbox, `TestProgress`'s baskets | Went with allotments, insert triggers and ids drawn ahead. Baskets stay in the tests of safety. |
+| `inserts-with-code-…`, `triggers-fire-in-the-batch`, `upserts-and-deletes-…`, `updates-of-a-batch-fire-apart`, `hasObstacle` | Expect less batching, which has left the product. Answers are checked as before. |
+| `computed-xmin-escapes-the-scan-check` | As strict. Its one open case has its own script, which is expected to fail. |
+| `strategy/statement_test`, `format-7.sql.gz` | Went with a strategy, and with a format that no release has written. Format 7 must be frozen again at its release. |
+| `chaos/feed.go` | The judge is the same. The run relied on a direct drop of a slot being durable, which nothing promises. That this caused its hang is unproved, so the hang stays open. |
+| `replicate`'s harness and enum cast, the list of public functions, the recorded traffic, the dashboard, the contract's heating, `feed-loses-events-after-reverse` | As strict. |
+| `flip.pml`, the day's restores, `access_test`, `traffic_test`, `feed-misses-batched-updates`, `rush-is-told-of-a-sell-out`, `keyword-in-the-first-store-…` | Stricter. All other edits only add cases or change the harness. |
+| Earlier: `kill` in `node/group_test.go` | As strict. A process that forks meanwhile no longer outlives its machine. |
+| Earlier: `TestRollbackNeverReachesAnOlderSavepointOfTheSameName` | As strict. A bare `NOTIFY` is now held, so `RETURNING` keeps the first store the decider. Run once, the old form stops in its set-up, at `SET LOCAL ROLE`. |
+
+## Limits
+
+| Limit | Verdict |
+| --- | --- |
+| N12, a direct client's `synchronous_commit` | **Open: breaks P7.** One PostgreSQL loses that client's writes too, but leaves no orphan. Here a child in another store is acknowledged, and a failover loses its parent. Run once: it left an orphan, and the control gave `23503`. |
+| N2, a signal in an external store | **Open in part.** The read, and a later transaction's write, are as on one PostgreSQL behind a pooler. But the fix misses rows that a statement fetches, as in `INSERT ... SELECT`. Run once: that was acknowledged with the standby paused. |
+| N33, clocks' rates | **Open.** The journal names a fix, untried. It belongs in the README. |
+| N24, `NOWAIT` beside a deferred update | **Open.** PostgreSQL gives `55P03`, and not deferring would mend it. |
+| N32, direct reads, and `cleave.barrier = off` | **Open,** though chosen by the user. One PostgreSQL never shows half of a commit. The switch could go, and such reads could be refused. |
+| N8, a fast-path `setval` | **Open,** as the README says. Its proof compares with a cut-over that has no fence. |
+| N47, a restart beside a lost node | **Open, as a wait.** PostgreSQL with `ANY 1` goes on. The proof covers only the store's own nodes, and a witness elsewhere could keep the term. |
+| P5 with two nodes lost, or on busy machines | Holds if a store loses its majority. Otherwise **open,** as the README says. |
+| N57, handing over unlogged tables | Holds for the shutdown. The copy's time is **open.** |
+| N6, feeds | Holds for a failover, unless PostgreSQL 17's slot synchronization is set up. A reader's silence after `--carry-feeds` is **open,** though its events are kept. |
+| P7, keys that meet | Unproved. It is a refusal, and never a wrong answer. |
+| N1, N36, `pg_write_all_data`; a superuser's tampering | Hold. It takes intent, and those roles can stop or remove writes on one PostgreSQL. |
+| N4, unlogged tables | Holds. A crash or a promotion empties them anywhere. |
+| N11, most disks lost, or an external store's bad failover | Holds. With no copy left, neither a write nor the lost half of a commit can be had. |
+| N19, `xmin` after a flip | Holds. Logical replication and a rewrite change it too. |
+| N26, a cancel in the first 10 ms | Holds. That wait comes before the statement runs. |
+| N35, cleave's locks; N37, teams with no superuser; N58, the log that gathers | Hold. One PostgreSQL does the same. |
+
+## What followed
+
+The weakened tests were restored. The orphan of N12 and the fetched rows of N2 were fixed. The other open rows are among the README's known issues, but for N24, which the contract for answering early allows.
