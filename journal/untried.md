@@ -4,8 +4,10 @@ These rows of the list at 43e2907f are open, and no fix has been tried since. Ev
 
 | Rows | What | Test |
 | --- | --- | --- |
-| N45, N49, N54, N69, N71, N81, N82 | Waits and errors that the README lists | Each is expected to fail. |
+| N25, N45, N49, N50, N54, N69, N71, N77, N81, N82 | Waits and errors that the README lists | Each is expected to fail. |
 | N16, N18, N31 | Settings after unwatched DDL, an old batch's `xmin`, and the order of notifications from overlapping commits | None |
+| N10 | A restore point may not be one moment. All 19 points of a run with 18 faults restored and were right, but no test aims at its windows. | None |
+| N23, N79 | `statement_timestamp()` in a procedure that commits, and an `08007` on busy cores | None |
 | N63, N89 | Stalls of over 2 s. An outside mix of traffic on 420 tables also had writes wait up to 8.4 s with no fault; no such mix has been built here. | None |
 | N51, N52, N53, N59, N60, N78 | Flips at long round trips and with many routers, and waits that were seen once | None |
 | N62, N88, N98 | Races that no test forces, and [tests that failed once](unexplained.md) | None |
@@ -13,6 +15,8 @@ These rows of the list at 43e2907f are open, and no fix has been tried since. Ev
 | N67, N68, N70, N72 | `40001` under overload, for slow orders and at faults | None |
 | N34, N75, N91 | More bugs are likely, and no record of 500 faults follows the last fix. N91 is the same as N90. | |
 | N76, N85 | An upgrade cuts applications off, and some wrong answers have become refusals. This version does both again. | |
+
+N21, N22, N56 and N83 were fixed in d280fe04, and their scripts pass.
 
 ## Timers that can still change a healthy client's answer
 

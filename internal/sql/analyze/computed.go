@@ -157,7 +157,15 @@ var (
 	// The same words may come before an operand, or end a comment.
 	beforeOperand = regexp.MustCompile(`(?is)((\bdistinct\s+|\b(trim|substring|extract|overlay)\b.*)from|\bsimilar\s+to|--[^\n]*)\s+\S*$`)
 	endsInX       = regexp.MustCompile(`(?i)\bx$`)
+	closedCall    = regexp.MustCompile(`\w*\s*\([^()'"$/-]*\)`) // with no string or comment that could have its parenthesis
 )
+
+func withoutCalls(text string) string {
+	for closedCall.MatchString(text) {
+		text = closedCall.ReplaceAllString(text, " _ ")
+	}
+	return text
+}
 
 func (t tracer) call(n *pg.FuncCall, want demand) bool {
 	_, name := SplitName(n.Funcname)
@@ -229,7 +237,7 @@ func (t tracer) joined(want demand, parts []*pg.Node) bool {
 			if text = "part"; endsInX.MatchString(before) {
 				return false
 			}
-			if want != withoutX && beforeTable.MatchString(before) && !beforeOperand.MatchString(before) && !t.cache.hasXminView() {
+			if want != withoutX && beforeTable.MatchString(before) && !beforeOperand.MatchString(withoutCalls(before)) && !t.cache.hasXminView() {
 				here = aTable
 			}
 		}
