@@ -6,3 +6,4 @@
 - **Fix.** A key whose tables have such a trigger takes all its parents in one statement. If a second statement reaches that trigger, the client's gets `0A000`, and `cleave check` blocks the move.
   One statement with a CTE for each key would keep the firing, but not across rounds or beside a store's own keys. It was not built.
 - **Test.** `sql/cascade-fires-statement-triggers-twice.py` and `triggers-fire-as-in-one-statement.py` in `test/finds`.
+- **What the fix broke.** An outside test, run by a model, found that a trigger for `UPDATE OF` another column counted too (`statement-trigger-that-cannot-fire-stops-all-deletes.py`). It no longer does.

@@ -7,3 +7,4 @@
   A name that the trigger computes is not among them. A look for a temporary table is refused, as in a client's statement.
 - **Test.** `cascade-from-a-function-runs-without-its-settings.py`, `cascade-before-replica-role-leaves-orphans.py` and `cascades-trigger-can-tell-that-it-runs-apart.py` in `test/finds/sql`.
 - **Cost.** About 400 bytes for each parent that such a statement removes.
+- **What the fix broke.** An outside test, run by a model, found that a child's `AFTER` trigger then missed what the parent's had set (`cascades-after-trigger-misses-the-parents-setting.py`). The record now counts only where a function removes the parent. By reading, the same is left there.

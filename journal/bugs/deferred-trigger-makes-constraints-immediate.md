@@ -9,3 +9,4 @@
   By reading, two differences are left: a round forgets a `SET CONSTRAINTS` that a function has run, and the last transaction of a procedure with dynamic SQL has no rounds.
 - **Test.** `sql/deferred-trigger-makes-constraints-immediate.py` and `triggers-fire-as-in-one-statement.py` in `test/finds`.
 - **Cost.** A scan of `pg_constraint` for each round, and a few dead rows in an unlogged table.
+- **What the fix broke.** An outside test, run by a model, found that a read-only `COMMIT` failed on the round's row (`round-head-fails-a-read-only-commit.py`), which is mended. That row still gives a reader with dynamic SQL an id (`round-head-gives-a-reader-an-id.py`, expected to fail).

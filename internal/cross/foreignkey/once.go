@@ -16,7 +16,13 @@ func seesStatement(table *catalog.Relation, deleted bool) *catalog.Trigger {
 	if deleted {
 		event = catalog.Delete
 	}
-	if i := slices.IndexFunc(table.Triggers, func(t *catalog.Trigger) bool { return t.Events&event != 0 && (!t.Row || t.Transitions) }); i >= 0 {
+	maySet := func(c *catalog.Column) bool {
+		return c.Generated || slices.ContainsFunc(table.ForeignKeys, func(key *catalog.ForeignKey) bool { return slices.Contains(key.ChildColumns, c) })
+	}
+	sees := func(t *catalog.Trigger) bool {
+		return t.Events&event != 0 && (!t.Row || t.Transitions) && (deleted || len(t.Columns) == 0 || slices.ContainsFunc(t.Columns, maySet))
+	}
+	if i := slices.IndexFunc(table.Triggers, sees); i >= 0 {
 		return table.Triggers[i]
 	}
 	return nil

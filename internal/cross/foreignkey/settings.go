@@ -28,9 +28,10 @@ func WatchSettings(c *catalog.Catalog) wire.Query {
 	return wire.Text(`SELECT pg_catalog.set_config('cleave.key_watch', $1, true)`, watchedSettings(c))
 }
 
-// underSettings returns the queries that run an action under the values that its removal has recorded, if any.
+// underSettings returns the queries that run an action under the values that its removal has recorded, if a function made that.
+// The client's own statement has fired the parent's AFTER triggers by now, as PostgreSQL has when it fires the child's.
 func (e *Enforcer) underSettings(recorded string, action wire.Query) []wire.Query {
-	if recorded == "" {
+	if recorded == "" || e.functions.remover == "" {
 		return []wire.Query{action}
 	}
 	names := watchedSettings(e.tx.Catalog())

@@ -139,7 +139,7 @@ func read(ctx context.Context, r *Request) (c *compiler, home int, err error) {
 	c.passEqualities()
 	domains := c.tellsDomains()
 	for _, s := range c.scans {
-		s.domains = domains
+		s.domains, s.ownCasts = domains, c.catalog.Operators(catalog.Conversions) != nil
 	}
 	home = c.requiredHome()
 	return c, home, c.err

@@ -90,7 +90,7 @@ func (s *scan) unpacked(c *catalog.Column, element string) string {
 		return value
 	}
 	value := element
-	if b := base(c); !castsExactly(b) {
+	if b := base(c); !castsExactly(b) && (b.Category != "E" || s.ownCasts) {
 		value = exactValue(element, b.Type)
 	}
 	if value += "::" + c.Type; c.Domain {

@@ -27,7 +27,8 @@ func (x *Executor) queueRoundHead(p *txn.Participant, plan *analyze.Plan) {
 	defers := func(does *analyze.Plan) bool {
 		return does.Opaque || does.Unknown || slices.ContainsFunc(does.Writes, hasDeferrable)
 	}
-	if p.Begun() && slices.ContainsFunc(tables, func(rel *catalog.Relation) bool { return slices.ContainsFunc(x.LateTriggers(rel), defers) }) {
+	if p.Begun() && txn.TakesSnapshot(plan.Kind) &&
+		slices.ContainsFunc(tables, func(rel *catalog.Relation) bool { return slices.ContainsFunc(x.LateTriggers(rel), defers) }) {
 		p.Conn().QueueSilent(&wire.Query{SQL: `SELECT cleave.head_round()`})
 	}
 }

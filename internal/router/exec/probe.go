@@ -34,11 +34,9 @@ func (x *Executor) runProbed(p *txn.Participant, r *state.Request) (tag string, 
 	switch {
 	case err == nil && (!r.ProbeHolds || x.Attempt.Outplanned): // whose key may be another now
 		err = x.confirmHarmless(p, r)
-	case strings.HasPrefix(sqlstate.Of(err), "42"):
-		if probe.Holds(wire.Result{}); how == strategy.Alone {
+	case strings.HasPrefix(sqlstate.Of(err), "42") && p.Conn() != nil: // or it was the login's
+		if probe.Holds(wire.Result{}); how == strategy.Alone || x.revive(p) == nil {
 			err = nil
-		} else {
-			err = x.revive(p)
 		}
 	default:
 		return tag, true, err

@@ -40,7 +40,7 @@ func (s *session) declare(r *state.Request) (string, error) {
 		elsewhere := func(rel *catalog.Relation) bool { return s.Tx.View.Place(rel.Group).Store != r.RanAt.Store }
 		s.Cursors[r.Name] = state.Cursor{
 			Store: r.RanAt.Store, Held: r.Hold, Declared: s.Tx.Started, Source: r.Statement,
-			Fetched: slices.ContainsFunc(r.Reads, elsewhere), LoggedAt: len(s.Tx.Log),
+			Fetched: slices.ContainsFunc(r.Reads, elsewhere), LoggedAt: len(s.Tx.Log), Role: s.Env.Role,
 		}
 	}
 	return tag, err

@@ -22,12 +22,13 @@ type Cursor struct {
 	Declared time.Time         // when its transaction started
 	Source   analyze.Statement // its DECLARE, if the client sent that
 
-	Fetched  bool // it has rows of other stores, and has yet to be read
-	LoggedAt int  // the length of its transaction's log then
+	Fetched  bool   // it has rows of other stores, and has yet to be read
+	LoggedAt int    // the length of its transaction's log then
+	Role     string // and its current_user
 }
 
 // feltByFetches matches the built-in settings that can change which rows a fetch finds.
-var feltByFetches = regexp.MustCompile(`(?i)^(|role|session_authorization|timezone|datestyle|intervalstyle|lc_.*|extra_float_digits|bytea_output)$`)
+var feltByFetches = regexp.MustCompile(`(?i)^(|timezone|datestyle|intervalstyle|lc_.*|extra_float_digits|bytea_output)$`)
 
 // BeginReading comes before a read of a cursor. PostgreSQL runs its query from the first, under the settings of that time.
 func (s *Session) BeginReading(name string) error {
@@ -39,7 +40,8 @@ func (s *Session) BeginReading(name string) error {
 		return feltByFetches.MatchString(setting) || c.Source.State.AsksSetting && strings.Contains(setting, ".")
 	}
 	for _, l := range s.Tx.Log[min(c.LoggedAt, len(s.Tx.Log)):] {
-		if slices.ContainsFunc(l.Locals, felt) || l.Origin != nil && felt(l.Origin.Name) {
+		seen := l.Origin != nil && !l.Origin.Sure && l.Origin.Value != s.Settings.Values()[l.Origin.Name] // all are logged after a function
+		if c.Role != s.Env.Role || slices.ContainsFunc(l.Locals, felt) || seen && felt(l.Origin.Name) {
 			e := sqlstate.Errorf(sqlstate.Unsupported, "cursor %q spans stores, and a setting has changed since its rows were fetched", name)
 			e.Hint = "Change the setting before DECLARE."
 			return e

@@ -31,7 +31,8 @@ CREATE FUNCTION cleave.restore_timing(timing jsonb) RETURNS void LANGUAGE plpgsq
 DECLARE
     immediate text := (
         SELECT string_agg(format('%s.%I', connamespace::regnamespace, conname), ', ') FROM pg_constraint k
-        WHERE condeferrable AND has_schema_privilege(connamespace, 'USAGE') AND NOT pg_is_other_temp_schema(connamespace) AND NOT coalesce((
+        WHERE condeferrable AND pg_describe_object(tableoid, oid, 0) IS NOT NULL -- an old snapshot shows those that have been dropped
+            AND has_schema_privilege(connamespace, 'USAGE') AND NOT pg_is_other_temp_schema(connamespace) AND NOT coalesce((
             SELECT (said -> 'Deferred')::boolean FROM jsonb_array_elements(timing) WITH ORDINALITY t (said, n)
             WHERE said ->> 'Name' = '' OR said ->> 'Name' = conname AND connamespace = (
                 SELECT s.oid FROM jsonb_array_elements_text(said -> 'Path') WITH ORDINALITY p (name, place) JOIN pg_namespace s ON nspname = name
@@ -48,7 +49,7 @@ CREATE FUNCTION cleave.begin_round() RETURNS trigger LANGUAGE plpgsql SET search
 BEGIN
     IF coalesce(current_setting('cleave.timing', true), '') = '' THEN -- the client or the commit has fired it
         PERFORM set_config('cleave.headed', '', true);
-    ELSIF current_setting('cleave.round') = '' THEN
+    ELSIF current_setting('cleave.round') = '' AND NOT current_setting('transaction_read_only')::boolean THEN
         PERFORM cleave.restore_timing(current_setting('cleave.timing')::jsonb);
         PERFORM set_config('cleave.round', cleave.mark_round(true)::text, true);
     END IF;
