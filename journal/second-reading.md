@@ -44,3 +44,7 @@ A model that wrote none of the changes read commit 0f0947b5 against d280fe04, an
 ## What followed
 
 The weakened tests were restored. The orphan of N12 and the fetched rows of N2 were fixed. The other open rows are among the README's known issues, but for N24, which the contract for answering early allows.
+
+Another model read the later changes, and found those tests restored. Their counter shows that the row is hot, but not that the queue grants it again after a coordinator's death; only the orders that go on show that.
+It accepted that `statements-ahead-of-their-barrier-miss-nothing` no longer demands two shortcuts that have gone. `keyword-in-the-first-store-gets-40001` is expected to fail again, since its fix was undone.
+Two scripts of open bugs had been added and taken out again, and are now back.
