@@ -151,6 +151,7 @@ One entry for each design decision: the problem, the options with their numbers,
 
 | Entry | Question |
 | --- | --- |
+| [cost-of-fixes](cost-of-fixes.md) | What have the fixes since 43e2907f cost? |
 | [no-loans](no-loans.md) | Can loans keep P6? |
 | [resolved](resolved.md) | How is a statement known to be safe to defer? |
 | [second-reading](second-reading.md) | Were tests weakened, and are the limits real? |
