@@ -55,7 +55,8 @@ def applied(conn: psycopg.Connection, sql: str) -> bool:
         conn.execute(sql, prepare=False)
         return True
     except psycopg.Error as error:
-        if error.sqlstate == "XX000" and (error.diag.context or "").startswith('SQL function "cleave_own_handler_'):
+        known = error.sqlstate == "XX000" and str(error).startswith("cache lookup failed") and not sql.startswith(("INSERT", "UPDATE", "DELETE"))
+        if known and (error.diag.context or "").startswith('SQL function "cleave_own_handler_'):
             in_guard.append(error.diag.message_primary)
         elif error.sqlstate not in NOT_APPLIED:
             raise
