@@ -26,6 +26,7 @@ const (
 	ReleaseOfFormat4 = "20b8578"
 	ReleaseOfFormat5 = "ba62834"
 	ReleaseOfFormat6 = "43e2907"
+	ReleaseOfFormat7 = "04ecc95"
 )
 
 //go:embed releases
