@@ -93,6 +93,7 @@ var errShutdown = sqlstate.Errorf(sqlstate.AdminShutdown, "terminating connectio
 // serve handles messages until the connection must end.
 func (s *session) serve() error {
 	for midway := false; ; {
+		s.Tx.AwaitsClient()
 		if !s.in.HasMessage() && s.Out.Empty() {
 			s.lookout.watch(0)
 			if err := s.idle(); err != nil {
@@ -100,6 +101,7 @@ func (s *session) serve() error {
 			}
 		}
 		kind, body, err := s.in.Next()
+		s.Tx.HeardClient()
 		if !midway { // as in PostgreSQL, a cancel means nothing while the session waits for its client
 			s.Tx.Rearm()
 		}

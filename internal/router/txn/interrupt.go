@@ -4,6 +4,7 @@ import (
 	"context"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"cleave/internal/base/rpc"
@@ -16,7 +17,8 @@ import (
 // A cancel request goes to a store while mu is held, and the session takes mu before it uses that connection for
 // anything else. So the request cannot hit a commit, or the connection's next user.
 type interrupts struct {
-	id uint32 // see Register
+	id        uint32        // see Register
+	exchanges atomic.Uint32 // is odd while the session waits for its client
 
 	mu       sync.Mutex
 	ctx      context.Context // ends the router's own waits; only the session's goroutine replaces it

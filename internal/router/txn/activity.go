@@ -1,0 +1,35 @@
+package txn
+
+import (
+	"slices"
+
+	"cleave/internal/store/pool"
+)
+
+// AwaitsClient comes before the session waits for a message.
+func (tx *Tx) AwaitsClient() { tx.exchanges.Add(1) }
+
+// HeardClient follows that wait.
+func (tx *Tx) HeardClient() { tx.exchanges.Add(1) }
+
+// Activity returns what tells another goroutine how the session has fared since it last asked. One that goes on has been waiting for
+// its client, or a store is working for it, so it is in no deadlock. A blocked one waits for a store's lock. Any other waits in the cluster.
+func (tx *Tx) Activity() func() (goesOn, blocked bool) {
+	last := tx.exchanges.Load()
+	return func() (bool, bool) {
+		before := last
+		if last = tx.exchanges.Load(); last != before || last%2 == 1 {
+			return true, false
+		}
+		tx.mu.Lock()
+		running := slices.Clone(tx.running)
+		tx.mu.Unlock()
+		some := func(condition string) bool {
+			return slices.ContainsFunc(running, func(conn *pool.Conn) bool { return backendIs(conn, condition) })
+		}
+		if some(`wait_event_type = 'Lock'`) {
+			return false, true
+		}
+		return some(`state = 'active' AND ` + awaitsNoStandby), false
+	}
+}
