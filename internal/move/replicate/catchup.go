@@ -58,7 +58,7 @@ func awaitRelay(ctx context.Context, group int, from, to *pgxpool.Pool) error {
 	}
 	for {
 		var applied snapshot
-		if err := to.QueryRow(ctx, `SELECT applied::text FROM cleave.streams WHERE group_id = $1`, group).Scan(&applied); err != nil {
+		if err := to.QueryRow(ctx, positionSQL, group).Scan(&applied); err != nil {
 			return err
 		}
 		var behind bool

@@ -30,7 +30,7 @@ func (s *session) relayLoop() {
 	for s.ctx.Err() == nil {
 		pause := batchEvery
 		err := s.inTurn(func() error {
-			if s.throttle.isPaused() { // a verification still runs batches, whose entries must be trimmed
+			if s.throttle.isPaused() && s.verifications.Load() == 0 { // whose outbox must not be dropped as unread
 				return nil
 			}
 			if pause = batchEvery - time.Since(s.batched); pause > 0 && !s.outdated && !s.replaying() {

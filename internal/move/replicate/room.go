@@ -4,6 +4,8 @@ import (
 	"context"
 	"encoding/json"
 	"fmt"
+	"maps"
+	"slices"
 	"sync"
 	"time"
 
@@ -67,17 +69,38 @@ func (s *session) claimRoom(need int64) (lack int64, err error) {
 	return 0, nil
 }
 
-// CapOutboxes returns the groups whose outboxes in a store are overfull and not being read. It empties those among them that
-// the last call returned, and has their tables copied again. A relay that was at work would have trimmed them in between.
-func CapOutboxes(ctx context.Context, db *pgxpool.Pool, last []int32) (overfull []int32, err error) {
-	listed, err := json.Marshal(last)
+// Overfull has, for each group whose outbox has passed its cap, how far its follower had come by then.
+type Overfull map[int]string
+
+// CapOutboxes finds the overfull outboxes of a store. It empties those that the last call found too, unless their followers have come
+// further since, and has their tables copied again.
+func CapOutboxes(ctx context.Context, db *pgxpool.Pool, last Overfull, position func(group int) string) (now Overfull, dropped []int, err error) {
+	unread := slices.DeleteFunc(slices.Collect(maps.Keys(last)), func(group int) bool { return position(group) != last[group] })
+	listed, err := json.Marshal(unread)
 	if err != nil {
-		return nil, err
+		return nil, nil, err
 	}
 	found, err := asRelay(ctx, db, fmt.Sprintf(`SELECT to_json(ARRAY(SELECT group_id FROM cleave.captures
 		WHERE CASE WHEN cleave.epoch(group_id) > 0 THEN cleave.shed_outbox(group_id, to_jsonb(group_id) <@ '%s') END))`, listed))
+	var groups []int
 	if err == nil {
-		err = json.Unmarshal([]byte(found), &overfull)
+		err = json.Unmarshal([]byte(found), &groups)
 	}
-	return overfull, err
+	now = Overfull{}
+	for _, group := range groups {
+		if slices.Contains(unread, group) {
+			dropped = append(dropped, group)
+		} else {
+			now[group] = position(group)
+		}
+	}
+	return now, dropped, err
 }
+
+// Position is the last of the owner's snapshots that a follower has applied, or "" if it does not say.
+func Position(ctx context.Context, follower *pgxpool.Pool, group int) (applied string) {
+	_ = follower.QueryRow(ctx, positionSQL, group).Scan(&applied)
+	return applied
+}
+
+const positionSQL = `SELECT applied::text FROM cleave.streams WHERE group_id = $1`

@@ -17,6 +17,12 @@ func (m *move) configure(p *place, setting, value string) {
 	})
 }
 
+func (m *move) capOutboxes(last Overfull) (Overfull, []int) {
+	now, dropped, err := CapOutboxes(m.t.Context(), m.system(m.owner), last, func(group int) string { return Position(m.t.Context(), m.system(m.follower), group) })
+	require.NoError(m.t, err)
+	return now, dropped
+}
+
 func TestACopyPausesUntilItsTargetHasRoom(t *testing.T) {
 	m := newMove(t, randomSchema, randomRows)
 	m.configure(m.follower, "cleave.disk_reserve", "1 PB")
@@ -38,11 +44,9 @@ func TestAnOutboxOverItsCapIsDroppedAndItsTablesAreCopiedAgain(t *testing.T) {
 	m.follow()
 	_ = m.stop()
 	m.write(`TRUNCATE cleave.outbox_1_0`) // what the relay has applied
-	var overfull []int32
-	look := func() []int32 {
-		var err error
-		overfull, err = CapOutboxes(t.Context(), m.system(m.owner), overfull)
-		require.NoError(t, err)
+	var overfull Overfull
+	look := func() Overfull {
+		overfull, _ = m.capOutboxes(overfull)
 		return overfull
 	}
 	open, err := m.owner.app.Begin(t.Context())
@@ -76,4 +80,32 @@ func TestABatchThatWaitsWhileTheOutboxIsDroppedReadsItsTablesAgain(t *testing.T)
 	m.exec(dropping, `COMMIT`)
 	require.NoError(t, <-drained)
 	require.Equal(t, m.dump(m.owner), m.dump(m.follower))
+}
+
+func TestAnOutboxIsKeptWhileAPausedMoveIsVerified(t *testing.T) {
+	m := newMove(t, stockSchema, stockRows)
+	m.configure(m.owner, "cleave.outbox_cap", "1 kB")
+	comparing, resume := make(chan struct{}, 100), make(chan struct{})
+	m.options.at = func(point string) {
+		if point == "verify/snapshots-taken" {
+			comparing <- struct{}{}
+			<-resume
+		}
+	}
+	m.follow()
+	m.stream.SetPaused(true)
+	verified := make(chan error, 1)
+	go func() { _, err := m.stream.Verify(t.Context(), Verification{}); verified <- err }()
+	<-comparing
+	var overfull Overfull
+	m.await("a look between two batches", func() bool { overfull, _ = m.capOutboxes(nil); return len(overfull) == 1 })
+	m.write(`UPDATE stock SET qty = qty + 1 WHERE id < 100`)
+	m.await("the relay", func() bool { return Position(t.Context(), m.system(m.follower), 1) != overfull[1] })
+	m.await("another such look", func() bool {
+		now, dropped := m.capOutboxes(overfull)
+		require.Empty(t, dropped)
+		return len(now) == 1
+	})
+	close(resume)
+	require.NoError(t, <-verified)
 }

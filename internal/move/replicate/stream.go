@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"log/slog"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/cenkalti/backoff/v5"
@@ -37,6 +38,7 @@ type Stream struct {
 	epoch          *int64 // the target's, from the first claim on; only Run uses it
 	meter          meter
 	throttle       *throttle
+	verifications  atomic.Int32 // under way
 
 	mu      sync.Mutex
 	session *session      // nil between sessions
@@ -138,7 +140,7 @@ func (st *Stream) Drain(ctx context.Context) error {
 	return st.during(ctx, func(s *session) error { return s.drain(ctx) })
 }
 
-// SetPaused stops or resumes the copy and the relay. The outbox grows meanwhile.
+// SetPaused stops or resumes the copy and the relay. The outbox grows meanwhile, except during a verification.
 func (st *Stream) SetPaused(paused bool) { st.throttle.setPaused(paused) }
 
 // SetLimit caps the rows that the backfill copies in a second. With 0 there is only the adaptive throttle.

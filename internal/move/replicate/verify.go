@@ -98,6 +98,8 @@ type verifier struct {
 
 // verify settles the doubts that it is to heed, and compares the other tables too if it is to do everything.
 func (st *Stream) verify(ctx context.Context, what Verification, everything bool, heeded func(doubts) doubts) (*Report, error) {
+	st.verifications.Add(1)
+	defer st.verifications.Add(-1)
 	if err := st.Drain(ctx); err != nil {
 		return nil, err
 	}

@@ -1,11 +1,9 @@
 #!/usr/bin/python3
-# Expected to fail, by a race.
 """Whatever changes a copy, at whichever step of a move, the new owner has the rows that the clients were told of.
 
 The mover is paused at every crash point of a move, a copy, a verification and a flip, and one router at those of a migration. Each pause
 brings a migration, a reload, a repair or a dropped outbox, and some migrations commit only at the next.
 Writers keep their own record, against which the rows are compared after each command.
-The mark is only for a migration that gets XX000 in a follower's guard. Any other fault ends the script with no verdict, which no mark excuses.
 SEED chooses what happens where, and ROUNDS is the number of flips and reversals. CONTROL=1 leaves out all but the pauses.
 """
 import concurrent.futures
@@ -47,7 +45,7 @@ EVENTS = [
 NOT_APPLIED = {"40001", "40P01", "0A000"}
 record = {t: dict.fromkeys(range(KEYS), 0) for t in [*TABLES, "lookup"]}
 turns = {t: threading.Lock() for t in record}
-stop, writes, in_guard = threading.Event(), [], []
+stop, writes = threading.Event(), []
 
 
 def applied(conn: psycopg.Connection, sql: str) -> bool:
@@ -55,10 +53,7 @@ def applied(conn: psycopg.Connection, sql: str) -> bool:
         conn.execute(sql, prepare=False)
         return True
     except psycopg.Error as error:
-        known = error.sqlstate == "XX000" and str(error).startswith("cache lookup failed") and not sql.startswith(("INSERT", "UPDATE", "DELETE"))
-        if known and (error.diag.context or "").startswith('SQL function "cleave_own_handler_'):
-            in_guard.append(error.diag.message_primary)
-        elif error.sqlstate not in NOT_APPLIED:
+        if error.sqlstate not in NOT_APPLIED:
             raise
         return False
 
@@ -134,9 +129,9 @@ def play(name: str, points: list[str], *argv: str, chosen: dict[str, str] = {}, 
             with turns[table]:
                 got, expected = conn.execute(f"SELECT k, n FROM {table} ORDER BY k").fetchall(), sorted(record[table].items())
             if got != expected:
-                raise AssertionError(f"seed {SEED}, {name}: {table} has {len(got)} rows for {len(expected)}, and differs in {sorted(set(got) ^ set(expected))[:6]}")
+                verdict(False, f"seed {SEED}, {name}: {table} has {len(got)} rows for {len(expected)}, and differs in {sorted(set(got) ^ set(expected))[:6]}")
     if not command.result():
-        raise AssertionError(f"seed {SEED}, {name}: the command failed")
+        verdict(False, f"seed {SEED}, {name}: the command failed")
 
 
 with tempfile.TemporaryDirectory() as folder, concurrent.futures.ThreadPoolExecutor(40) as pool:
@@ -163,5 +158,4 @@ with tempfile.TemporaryDirectory() as folder, concurrent.futures.ThreadPoolExecu
         finally:
             stop.set()
         missed = set(SETTING_UP + COPYING[:7] + FLIPPING[:7]) - reached
-        assert not missed, f"seed {SEED}: no pause at {missed}"
-        verdict(not in_guard, f"seed {SEED}: {len(writes)} writes are all there, after pauses at {len(reached)} points; errors in a guard: {in_guard or 'none'}")
+        verdict(not missed, f"seed {SEED}: {len(writes)} writes are all there, after pauses at {len(reached)} points; missed: {missed or 'none'}")
