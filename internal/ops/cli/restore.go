@@ -74,7 +74,7 @@ func listPointsCommand(a *app) *cobra.Command {
 			points = slices.DeleteFunc(points, func(p recovery.Point) bool { return p.Spoiled != "" })
 			return a.print(cmd, points, func(w io.Writer) {
 				for _, p := range points {
-					fmt.Fprintf(w, "%s  %s\n", p.Name, p.Time.Local().Format(time.RFC3339))
+					fmt.Fprintf(w, "%s  %s\n", p.Name, p.Time.Local().Format(time.RFC3339Nano)) // in full, or --to would take the point before
 				}
 			})
 		},
