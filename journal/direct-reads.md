@@ -38,7 +38,7 @@ every table on such a method, beside a run with a plain alias of the heap:
 | As they are | `foreign_key` differs | `foreign_key` differs: `DETACH PARTITION` gets `could not find tuple for parent` |
 | With the relation cache emptied before each DDL command, and the keys' tables opened before a `DETACH` | No difference | No difference |
 
-Three more tests print the handler's name, and about 22 fail in both runs, which lacked the suite's C library. Hence `cleave.open_before_detach`.
+Three more tests print the handler's name, and about 22 fail in both runs, which lacked the suite's C library. Hence `cleave.open_before_detach`. Those runs missed [an invalidation in mid-statement](bugs/migration-gets-xx000-in-a-guard.md).
 
 **Only a store that does not own a table gives it the method,** so no live table runs the handler, and `pgstattuple` and `amcheck`, which insist on the heap, go on working.
 The hand-over [gives it to the old copy](bugs/direct-copy-is-stale-until-the-flip-returns.md). The handler admits everyone to a group that is open, so the mover takes it off the new owner's tables after the flip.

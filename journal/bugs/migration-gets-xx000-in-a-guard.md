@@ -2,7 +2,8 @@
 
 - **Found by:** CI, in one of three runs of the seeded test of moves.
 - **How it showed:** A migration got "cache lookup failed for index" within `cleave_own_handler_2`.
-- **Cause:** By reading, and not reproduced: [that handler is volatile](../direct-reads.md), so it advances the command counter whenever a table's cache entry is rebuilt, also while an index is half changed.
-- **Fix:** **Still open,** and not tried. The handler cannot be stable, or logical decoding crashes.
-- **Test:** `moves/nothing-is-lost-at-any-step.py` is expected to fail for this alone, by a race. It goes on after that error, and a lost row, a failed command or a missed pause still fails the run.
-- **Cost:** None.
+- **Cause:** [That handler is volatile](../direct-reads.md), so it advances the command counter whenever a table's cache entry is rebuilt. Another session's invalidation can cause that between an index's rows of `pg_class` and `pg_index`.
+- **Fix:** `ALTER TABLE` and `CREATE INDEX` run under a savepoint in every store, and again if they fail in the handler. Other DDL in a transaction gets `40001`. In a minute of 24 kinds of DDL beside hundreds of invalidations a second, only a `CREATE INDEX` was tripped. **A concurrent index build can still get `XX000`.**
+- **What failed:** No handler avoids it. A stable SQL function crashes where there is no snapshot, PL/pgSQL needs a portal, and a function's volatility cannot differ by session.
+- **Test:** `moves/migration-gets-xx000-in-a-guard.py` holds the statement at that point. `moves/nothing-is-lost-at-any-step.py` excuses nothing again.
+- **Cost:** Two more round trips for those statements, in each store.

@@ -105,6 +105,9 @@ func (b *broadcast) explain(at *store.Store, err error) error {
 	if tree, _ := b.r.Tree(); tree.GetAlterTableStmt() != nil {
 		err = explainCollision(err)
 	}
+	if trippedByGuard(err) {
+		return sqlstate.Errorf(sqlstate.Retry, "another schema change got in this one's way in store %s: %v", at.Name, err)
+	}
 	return b.explainOutage(at, b.blameFollower(b.r, at, b.keys.Explain(b.ExplainPlaceholder(at, b.r, err))))
 }
 
