@@ -105,6 +105,14 @@ func TestSnapshotsAreTakenAgainIfACommitGotThrough(t *testing.T) {
 	}
 }
 
+func TestCutOutlastsMarksThatCallForNoOtherGate(t *testing.T) {
+	bank, _, r := start(t)
+	_, _, err := r.read(t.Context(), func(try int) {
+		bank.Exec("b", fmt.Sprintf(`SELECT cleave.mark('{public.other_%d}', 'a', 1000), cleave.mark('{public.accounts}', 'c', 1000)`, try))
+	})
+	require.NoError(t, err)
+}
+
 // Writers keep b at or ahead of c, both by cross-store transactions and by pairs of single-store ones. Readers read
 // b first, so without a cut they would see c ahead.
 func TestCutsOfTwoRoutersUnderLoad(t *testing.T) {

@@ -176,7 +176,7 @@ func (gs gates) passBarrier(ctx context.Context, b *barrier.Barrier) error {
 	return nil
 }
 
-// open opens every gate. It returns nil if each was still closed, on the true primary, under the marks of the plan.
+// open opens every gate. It returns nil if each was still closed, on the true primary, and the plan still held.
 func (gs gates) open(ctx context.Context, marker *xact.Marker) error {
 	var all errgroup.Group
 	var stirred atomic.Int32
@@ -184,7 +184,7 @@ func (gs gates) open(ctx context.Context, marker *xact.Marker) error {
 		if g.conn != nil {
 			all.Go(func() error {
 				still := g.stoodStill(ctx)
-				if err := g.open(ctx, marker); err != nil {
+				if err := g.open(ctx, marker, gs); err != nil {
 					return fmt.Errorf("confirm the gate of store %s: %w", g.store.Name, err)
 				}
 				if !still && stirred.Add(1) > 1 {
@@ -206,22 +206,41 @@ func (g *gate) stoodStill(ctx context.Context) bool {
 	return err == nil && xact.CommittedBetween(g.ungated, results[0].Rows) == 0
 }
 
-func (g *gate) open(ctx context.Context, marker *xact.Marker) error {
+// sincePlanSQL gives a store's version and decision epoch, with each mark that is newer than some version.
+const sincePlanSQL = `SELECT version, pg_sequence_last_value('cleave.era'), since, relation, decider FROM cleave.meta LEFT JOIN cleave.marks ON since > %d`
+
+func (g *gate) open(ctx context.Context, marker *xact.Marker, closed gates) error {
 	defer g.conn.Release()
 	conn := g.conn.Conn().PgConn()
 	if conn.TxStatus() != 'T' {
 		return errors.Join(errors.New("it was not closed"), conn.Exec(ctx, `ROLLBACK`).Close())
 	}
-	results, err := conn.Exec(ctx, `ROLLBACK; SELECT version, pg_sequence_last_value('cleave.era') FROM cleave.meta`).ReadAll()
+	results, err := conn.Exec(ctx, fmt.Sprintf(`ROLLBACK; `+sincePlanSQL, g.grant.State.Version)).ReadAll()
 	if err != nil {
 		return err
 	}
-	row := results[1].Rows[0]
-	version, _ := strconv.ParseInt(string(row[0]), 10, 64)
-	epoch, _ := strconv.ParseInt(string(row[1]), 10, 64)
-	if len(g.tables) > 0 && (version != g.grant.State.Version || !marker.Covers(g.store, g.tables, xact.JoinedMark, epoch)) {
+	rows := results[1].Rows
+	epoch, _ := strconv.ParseInt(string(rows[0][1]), 10, 64)
+	if len(g.tables) > 0 && (!g.planHolds(rows, closed) || !marker.Covers(g.store, g.tables, xact.JoinedMark, epoch)) {
 		_, err := g.store.Refresh(ctx)
 		return errors.Join(errMarksChanged, err)
 	}
 	return g.store.Vouch(ctx, g.grant)
+}
+
+// planHolds takes the rows of sincePlanSQL. It says whether each version since the plan has only made marks, and none of those calls for
+// another gate. A large schema has new marks all the time.
+func (g *gate) planHolds(rows [][][]byte, closed gates) bool {
+	versions, fresh := map[string]bool{}, &store.State{Marks: store.Marks{}}
+	for _, row := range rows {
+		if since, table, decider := row[2], string(row[3]), string(row[4]); since != nil {
+			versions[string(since)], fresh.Marks[table] = true, append(fresh.Marks[table], decider)
+		}
+	}
+	isOpen := func(decider string) bool {
+		return !slices.ContainsFunc(closed, func(other *gate) bool { return other.store.Name == decider })
+	}
+	version, _ := strconv.ParseInt(string(rows[0][0]), 10, 64)
+	return version == g.grant.State.Version+int64(len(versions)) &&
+		!slices.ContainsFunc(g.tables, func(table string) bool { return slices.ContainsFunc(xact.Deciders(fresh, table), isOpen) })
 }

@@ -2,12 +2,13 @@ package xact
 
 import (
 	"context"
-	"log/slog"
+	"fmt"
 	"slices"
 	"sync"
 
 	"github.com/jackc/pgx/v5"
 
+	"cleave/internal/base/combine"
 	"cleave/internal/store"
 )
 
@@ -117,7 +118,7 @@ const (
 // other routers may not have seen it yet.
 type Marker struct {
 	stores *store.Set
-	turns  store.ByStore[chan struct{}] // held while marking it
+	lanes  store.ByStore[combine.Lane[wantedMarks]]
 
 	mu    sync.RWMutex
 	until map[markKey]int64
@@ -128,10 +129,15 @@ type markKey struct {
 	decider string
 }
 
+// wantedMarks has the decision epoch that each must cover. A round makes all that have gathered for a store, since it takes a word from every router.
+type wantedMarks map[markKey]int64
+
 // NewMarker returns a Marker that knows of no marks.
 func NewMarker(stores *store.Set) *Marker {
 	m := &Marker{stores: stores, until: map[markKey]int64{}}
-	m.turns.Init = func(_ *store.Store, turn *chan struct{}) { *turn = make(chan struct{}, 1) }
+	m.lanes.Init = func(s *store.Store, lane *combine.Lane[wantedMarks]) {
+		lane.Width, lane.Run = 1, func(wanted *wantedMarks) (combine.Pace, error) { return combine.Pace{}, m.mark(s, *wanted) }
+	}
 	return m
 }
 
@@ -139,37 +145,31 @@ func NewMarker(stores *store.Set) *Marker {
 // the other marks, the store's own. A mark in steady use is extended in the background.
 func (m *Marker) Ensure(ctx context.Context, s *store.Store, tables []string, decider string, epoch int64) error {
 	covered, ageing := m.check(s, tables, decider, epoch)
-	turn := *m.turns.Of(s)
-	switch {
-	case !ageing:
+	if !ageing {
 		return nil
-	case covered:
-		select {
-		case turn <- struct{}{}:
-			go m.extend(s, slices.Clone(tables), decider, epoch)
-		default:
+	}
+	round := m.lanes.Of(s).Join(func(wanted *wantedMarks) {
+		if *wanted == nil {
+			*wanted = wantedMarks{}
 		}
+		for _, t := range tables {
+			key := markKey{Table{s, t}, decider}
+			(*wanted)[key] = max((*wanted)[key], epoch)
+		}
+	})
+	if covered {
 		return nil
 	}
 	ctx, cancel := context.WithTimeout(ctx, patience)
 	defer cancel()
-	go func() { // the caller may hold locks in other stores
-		select {
-		case <-s.Down():
-			cancel()
-		case <-ctx.Done():
-		}
-	}()
 	select {
-	case turn <- struct{}{}:
-		defer func() { <-turn }()
+	case <-round.Done:
+		return round.Err
+	case <-s.Down(): // the caller may hold locks in other stores
+		return fmt.Errorf("store %s has no primary", s.Name)
 	case <-ctx.Done():
 		return context.Cause(ctx)
 	}
-	if covered, _ = m.check(s, tables, decider, epoch); covered {
-		return nil
-	}
-	return m.mark(ctx, s, tables, decider, epoch)
 }
 
 // Covers says whether Ensure has made marks that cover the decision epoch.
@@ -191,45 +191,47 @@ func (m *Marker) check(s *store.Store, tables []string, decider string, epoch in
 	return true, ageing
 }
 
-func lifetime(decider string, tables ...string) int64 {
-	if decider == QueuedMark || slices.Contains(tables, store.AllTables) || slices.Contains(tables, Schema) {
+func lifetime(decider, table string) int64 {
+	if decider == QueuedMark || table == store.AllTables || table == Schema {
 		return wholeMarkEpochs
 	}
 	return markEpochs
 }
 
-func (m *Marker) extend(s *store.Store, tables []string, decider string, epoch int64) {
-	defer func() { <-*m.turns.Of(s) }()
+const markSQL = `SELECT max(cleave.mark(names, decider, until)) FROM (
+	SELECT array_agg(name) AS names, decider, until FROM unnest($1::text[], $2::text[], $3::bigint[]) m (name, decider, until) GROUP BY 2, 3) alike`
+
+// mark makes or extends the marks that the last round has not, and has every router know them.
+func (m *Marker) mark(s *store.Store, wanted wantedMarks) error {
+	var tables, deciders []string
+	var untils []int64
+	for key, epoch := range wanted {
+		if _, ageing := m.check(s, []string{key.Name}, key.decider, epoch); ageing {
+			tables, deciders, untils = append(tables, key.Name), append(deciders, key.decider), append(untils, epoch+lifetime(key.decider, key.Name))
+		}
+	}
+	if tables == nil {
+		return nil
+	}
 	ctx, cancel := context.WithTimeout(m.stores.Context(), patience)
 	defer cancel()
-	if err := m.mark(ctx, s, tables, decider, epoch); err != nil {
-		slog.Debug("cannot extend marks", "store", s.Name, "error", err)
-	}
-}
-
-// Mark is one attempt to make marks, and to have every router know them.
-func Mark(ctx context.Context, g *store.Grant, tables []string, decider string, until int64) error {
-	var version int64
-	err := g.Durably(ctx, func(conn *pgx.Conn) error {
-		return conn.QueryRow(ctx, `SELECT cleave.mark($1, $2, $3)`, tables, decider, until).Scan(&version)
+	err := s.Retry(ctx, func(g *store.Grant) error {
+		var version int64
+		if err := g.Durably(ctx, func(conn *pgx.Conn) error {
+			return conn.QueryRow(ctx, markSQL, tables, deciders, untils).Scan(&version)
+		}); err != nil {
+			return err
+		}
+		return g.AwaitRouters(ctx, func(l store.RouterLease) bool { return l.Seen >= version })
 	})
-	if err != nil {
-		return err
-	}
-	return g.AwaitRouters(ctx, func(l store.RouterLease) bool { return l.Seen >= version })
-}
-
-func (m *Marker) mark(ctx context.Context, s *store.Store, tables []string, decider string, epoch int64) error {
-	until := epoch + lifetime(decider, tables...)
-	err := s.Retry(ctx, func(g *store.Grant) error { return Mark(ctx, g, tables, decider, until) })
 	if err != nil {
 		return err
 	}
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	for _, t := range tables {
-		key := markKey{Table{s, t}, decider}
-		m.until[key] = max(m.until[key], until)
+	for i, t := range tables {
+		key := markKey{Table{s, t}, deciders[i]}
+		m.until[key] = max(m.until[key], untils[i])
 	}
 	return nil
 }
