@@ -54,7 +54,7 @@ func (d *Deferral) holdAsGuest(at *store.Store, t *template, p *analyze.Plan, ro
 		d.of = cmp.Or(d.of, t)
 		d.of.habit.Draws(drawsOf(p), hidesDraws(p))
 		if expected, known := d.of.habit.Visit(); (known || last) && !hidesDraws(p) && !d.ticket.taken && (last || !d.Any()) {
-			spec, r.Sequences = d.specOfGuest(at, t), with(expected, d.named...)
+			spec, r.Sequences = d.specOfGuest(at, t, rows), with(expected, d.named...)
 		}
 	}
 	r.Guest, r.Unreported = d.guest || spec != nil, spec == nil
@@ -76,9 +76,10 @@ func (d *Deferral) holdAsGuest(at *store.Store, t *template, p *analyze.Plan, ro
 }
 
 // specOfGuest returns nil unless the transaction can lock a statement's rows ahead of that, and meet no other error than it would.
-func (d *Deferral) specOfGuest(at *store.Store, t *template) *shape.Spec {
+func (d *Deferral) specOfGuest(at *store.Store, t *template, rows []string) *shape.Spec {
+	further := d.guest && !slices.ContainsFunc(rows, func(row string) bool { return slices.Contains(d.held, row) })
 	if t.ChangesKey || d.Tx.KeepsSnapshot() || len(d.Tx.Savepoints()) > 0 || len(d.Pinned) > 0 ||
-		!d.keeper.HasPlainSettings() || d.mayReadLate() || d.mayHaveLocked(t.Table) {
+		!d.keeper.HasPlainSettings() || d.mayReadLate() || d.mayHaveLocked(t.Table) && !further {
 		return nil
 	}
 	sc, obstacle := d.script(t, at, "guest "+d.Login.User+"\x00"+d.Env.Role, func(sc *script) error {

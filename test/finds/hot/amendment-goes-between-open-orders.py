@@ -23,18 +23,18 @@ def amendment(row: int, *rest: str, by: int = 1) -> list[str]:
     return ["BEGIN", "DELETE FROM notes", f"UPDATE stock SET qty = qty - {by} WHERE id = {row} RETURNING qty", *rest]
 
 
-def play(*rest: str, by: int = 1, direct: str = "") -> dict[str, Any]:
-    """Amends the row of an open order, until that is as a guest, which a slow machine can delay."""
+def play(*rest: str, by: int = 1, direct: str = "", second: bool = False) -> dict[str, Any]:
+    """Amends the row of an open order, until that is as a guest, which a slow machine can delay. It may be the amendment's second row."""
     outcome: dict[str, Any] = {}
 
     def as_guest() -> bool:
         heat(router)
-        row, before = next(rows), guests()
+        row, before = next(rows), guests() + second
         for sql in ("BEGIN", f"UPDATE stock SET qty = qty - 1 WHERE id = {row}", EVENT + " RETURNING id"):
             shopper(sql).result()
         if direct:
             outsider(direct.format(row)).result()
-        for sql in amendment(row, by=by):
+        for sql in amendment(400, amendment(row)[-1]) if second else amendment(row, by=by):
             clerk(sql).result()
         amended = [clerk(sql).result() for sql in (rest if guests() > before else ["ROLLBACK"])]
         seen = reader("TABLE events").result()
@@ -61,6 +61,8 @@ with cluster("shared", nodes=1, routers=1) as c:
         "an id of its own": (play("INSERT INTO audit DEFAULT VALUES", "COMMIT"), "COMMIT", ["INSERT 0 1", "COMMIT"]),
         "a direct client's lock before it": (play("COMMIT", direct=LOCK + EVENT), retry, ["COMMIT"]),
         "a direct client's update before it": (play("COMMIT", direct="UPDATE stock SET qty = 900 WHERE id = {}; " + EVENT), retry, ["COMMIT"]),
+        "a second row": (play("COMMIT", second=True), "COMMIT", ["COMMIT"]),
+        "a direct client's lock on its second row": (play("COMMIT", direct=LOCK + EVENT, second=True), retry, ["COMMIT"]),
         "an id that none of its kind has drawn": (play(EVENT, "COMMIT"), "COMMIT", [retry, "ROLLBACK"]),
     }
     wrong = {name: got for name, (got, order, amended) in cases.items() if got != {"order": order, "amendment": amended, "missed": 0}}
