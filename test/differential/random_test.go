@@ -52,6 +52,17 @@ func TestRandomStatementsOverEmptyTablesInBusyStores(t *testing.T) {
 	})
 }
 
+func TestRandomStatementsThatNameOneQueryTwice(t *testing.T) {
+	t.Parallel()
+	g := &generator{Rand: rand.New(rand.NewPCG(*firstSeed, 2))}
+	p := newPair(t, g.schema())
+	p.betweenFlips(g, *firstSeed, func() {
+		w, x, y := []string{"w"}, []string{"x"}, []string{"y"}
+		p.compare(t, bound(fmt.Sprintf("WITH twice AS (%s) SELECT w.*, x.id, y.id FROM %s w JOIN twice x ON %s JOIN twice y ON %s",
+			g.simple(0, nil), g.pick(g.relations...), g.match(w, x), g.match(w, y))))
+	})
+}
+
 // betweenFlips spreads the tables over the stores, and then alternates rounds of transactions with flips.
 func (p *pair) betweenFlips(g *generator, seed uint64, transaction func()) {
 	tables := g.relations[:tableCount]

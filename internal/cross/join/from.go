@@ -150,7 +150,11 @@ func nameOf(n *pg.RangeVar) string { return cmp.Or(n.Alias.GetAliasname(), n.Rel
 func (c *compiler) relation(s *scope, node *pg.Node) *item {
 	n := node.GetRangeVar()
 	if columns, ok := s.cte(n.Relname); ok && n.Schemaname == "" {
-		return newItem(nameOf(n), renamed(columns, n.Alias.GetColnames()))
+		it := newItem(nameOf(n), renamed(columns, n.Alias.GetColnames()))
+		for i, col := range it.columns {
+			it.columns[i].via = append(slices.Clip(col.via), c.items)
+		}
+		return it
 	}
 	return c.named(c.stored(s, node), n)
 }

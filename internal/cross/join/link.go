@@ -14,11 +14,21 @@ import (
 // link says that a scan's row, t, matters only if some row of another scan, k, meets a condition with it.
 type link struct {
 	from      *scan
+	via       []int             // as in its keys
 	keys      []*catalog.Column // of k
 	to        *catalog.Column   // of t, if the condition is an equality with one key
 	condition string
 	exact     bool            // the condition is the equality of a unique index
 	orNull    *catalog.Column // of t, if a NULL there or in the key does in place of the condition, which is their equality
+}
+
+// addLink says whether it has. All the links from one scan are tested on one of its rows, so they must be about the same.
+func (s *scan) addLink(l link) bool {
+	if slices.ContainsFunc(s.links, func(other link) bool { return other.from == l.from && !slices.Equal(other.via, l.via) }) {
+		return false
+	}
+	s.links = append(s.links, l)
+	return true
 }
 
 // operand is an expression of one column, which is NULL if the column is.
@@ -90,7 +100,7 @@ func (c *compiler) linkBy(s *scope, condition *pg.Node, to, from *item, r reach)
 		return columnRef("k", col.source.column.Name)
 	})
 	if ok && (beside || every(l.keys, func(key *catalog.Column) bool { return key == l.keys[0] })) { // ROLLUP can make any one NULL
-		to.scan.links = append(to.scan.links, l)
+		to.scan.addLink(l)
 	}
 }
 
@@ -129,12 +139,12 @@ func (c *compiler) narrowBy(to, by operand, form string, equality bool) {
 			target.scan.filters = append(target.scan.filters, "EXISTS (SELECT FROM "+by.list+" WHERE "+condition+")")
 		case by.source == nil || target.scan == by.source.scan:
 		case equality && c.mayLink(by, target, to.expr):
-			target.scan.links = append(target.scan.links, link{
-				from: by.source.scan, keys: []*catalog.Column{key}, to: target.column, condition: condition,
+			target.scan.addLink(link{
+				from: by.source.scan, via: by.via, keys: []*catalog.Column{key}, to: target.column, condition: condition,
 				exact: c.exactlyEqual(key, target.column, by.expr, to.expr),
 			})
 		case !equality && target.scan.within == nil && by.source.scan.within == nil:
-			target.scan.links = append(target.scan.links, link{from: by.source.scan, keys: []*catalog.Column{key}, condition: condition})
+			target.scan.addLink(link{from: by.source.scan, via: by.via, keys: []*catalog.Column{key}, condition: condition})
 		}
 	}
 }
@@ -193,7 +203,8 @@ func (s *scan) inherit(l link) (found bool) {
 		}
 		if far.exact && far.to == l.keys[0] && far.from != s && far.from.within == s.within && !slices.ContainsFunc(s.links, same) {
 			far.to, far.condition = l.to, "t."+l.to.Quoted+" = k."+far.keys[0].Quoted
-			s.links, found = append(s.links, far), true
+			far.via = slices.Concat(far.via, l.via)
+			found = s.addLink(far) || found
 		}
 	}
 	return found

@@ -166,7 +166,7 @@ func (c *compiler) exclusionTest(s *scope, condition *pg.Node) bool {
 	}
 	for _, to := range columns[0].targets {
 		if key := tested.source.column; to.scan.within == nil && c.exactlyEqual(key, to.column) {
-			to.scan.links = append(to.scan.links, link{
+			to.scan.addLink(link{
 				from: tested.item.scan, keys: []*catalog.Column{key}, condition: "t." + to.column.Quoted + " = k." + key.Quoted, orNull: to.column,
 			})
 		}

@@ -24,6 +24,7 @@ type column struct {
 
 	// source holds every value that the column can have, other than NULL.
 	source *origin
+	via    []int       // the places that name a WITH query on the way from there, each of which may show another of its rows
 	list   string      // or else a FROM item, k, whose column "listed" does
 	fixed  *fixedValue // or else this is the only one
 	// targets can lose the rows that fail a test that NULL also fails. The column then loses or changes only rows
