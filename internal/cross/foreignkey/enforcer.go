@@ -89,6 +89,7 @@ type Enforcer struct {
 	queue        queue
 	functions    functions
 	parentNotes  int
+	watched      []string            // see WatchSettings
 	hiddenTiming bool                // a function may have run SET CONSTRAINTS
 	deferrable   *catalog.ForeignKey // a deferrable key that has been written
 

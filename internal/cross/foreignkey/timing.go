@@ -10,6 +10,7 @@ import (
 	pg "github.com/pganalyze/pg_query_go/v6"
 
 	"cleave/internal/pg/wire"
+	"cleave/internal/sql/analyze"
 	"cleave/internal/sql/catalog"
 )
 
@@ -22,11 +23,10 @@ type timing struct {
 	said     []setting       // of any constraint
 }
 
-// setting is what SET CONSTRAINTS has said of one name, or with none of all.
+// setting is a SET CONSTRAINTS of one name, or of all.
 type setting struct {
-	Name     string
-	Path     []string
-	Deferred bool
+	analyze.Timing
+	Unsure bool // it is a function's, which may not have run
 }
 
 // check is a deferred check: of new children, or of parents removed from a relation.
@@ -111,15 +111,12 @@ func (e *Enforcer) SetConstraints(ctx context.Context, stmt *pg.ConstraintsSetSt
 	}
 	named := map[uint32]bool{}
 	if len(stmt.Constraints) == 0 {
-		e.all, e.said = &stmt.Deferred, []setting{{Deferred: stmt.Deferred}}
+		e.all, e.said = &stmt.Deferred, nil
 	} else {
 		maps.Copy(named, e.named)
 	}
-	for _, node := range stmt.Constraints {
-		s := setting{node.GetRangeVar().Relname, path, stmt.Deferred}
-		if schema := node.GetRangeVar().Schemaname; schema != "" {
-			s.Path = []string{schema}
-		}
+	for _, t := range analyze.TimingsOf(stmt, path) {
+		s := setting{Timing: t}
 		e.said = append(e.said, s)
 		for _, key := range e.keysNamed(s) {
 			named[key.OID] = stmt.Deferred
@@ -127,6 +124,11 @@ func (e *Enforcer) SetConstraints(ctx context.Context, stmt *pg.ConstraintsSetSt
 	}
 	e.named = named
 	return e.runDeferred(ctx, func(key *catalog.ForeignKey) bool { return !e.isDeferred(key) })
+}
+
+// MayHaveSet notes a SET CONSTRAINTS in a function.
+func (e *Enforcer) MayHaveSet(t analyze.Timing) {
+	e.said = append(slices.DeleteFunc(slices.Clone(e.said), func(s setting) bool { return s.Unsure && s.Name == t.Name && slices.Equal(s.Path, t.Path) }), setting{t, true})
 }
 
 // keysNamed returns the foreign keys of that name in the first schema that has any.

@@ -33,8 +33,11 @@ func (x *Executor) Cascade(p *txn.Participant, table *catalog.Relation, access f
 	if len(homes) > 1 {
 		return sqlstate.Errorf(sqlstate.Unsupported, "a cascade to %s fires triggers that use both store %s and store %s", table, homes[0].Name, homes[1].Name)
 	}
-	if err := cmp.Or(x.RefuseUnseenTemporary(r), x.RefuseTemporaryElsewhere(r), x.Keeper.RefuseMissedSettings(r), x.guardRecalls(r)); err != nil {
+	if err := cmp.Or(x.RefuseUnseenTemporary(r), x.RefuseTemporaryElsewhere(r), x.Keeper.RefuseMissedSettings(r), x.guardRecalls(r), x.Keys.FollowTiming(r)); err != nil {
 		return err
+	}
+	if x.Keys.Enforcer().SwapsSettings() && x.missesLaterSetting(r.Plan) {
+		return sqlstate.Errorf(sqlstate.Unsupported, "a function's cascade to %s in another store fires a trigger that may read what the parent's AFTER trigger sets", table)
 	}
 	if err := x.Tx.AwaitBarrier(p, r.Plan); err != nil {
 		return err
@@ -52,6 +55,16 @@ func (x *Executor) Cascade(p *txn.Participant, table *catalog.Relation, access f
 		return err
 	}
 	return x.Keys.Enforcer().Ran(x.Tx.Context(), r.Plan)
+}
+
+// missesLaterSetting is for an action that runs under the settings of its parents' removal. PostgreSQL fires its AFTER triggers behind the parent's.
+func (x *Executor) missesLaterSetting(action *analyze.Plan) bool {
+	return x.Attempt.Plan != nil && action.AfterTriggers != nil && slices.ContainsFunc(x.Attempt.Plan.AfterTriggers, func(t analyze.Trigger) bool {
+		does, reads := &x.Tx.View.Analyzer.Routine(t.Function, x.Env.Path).State, &action.State
+		return slices.ContainsFunc(does.Assignments, func(a analyze.Assignment) bool {
+			return reads.ComputesRead || slices.Contains(reads.ReadsSettings, a.Name) || reads.AsksSetting && does.HidesSetting
+		})
+	})
 }
 
 // guardRecalls keeps an action's triggers from taking a currval that their connection lacks for one that the session lacks.

@@ -25,18 +25,13 @@ func (x *Executor) queueRoundHead(p *txn.Participant, plan *analyze.Plan) {
 		tables = x.Tx.View.Catalog.Relations
 	}
 	defers := func(does *analyze.Plan) bool {
-		return does.Opaque || does.Unknown || slices.ContainsFunc(does.Writes, hasDeferrable)
+		return does.Opaque || does.Unknown || slices.ContainsFunc(does.Writes, strategy.HasDeferrable)
 	}
+	unlisted := plan.MayWrite && plan.Kind != analyze.DDL && (plan.Unknown || x.Tx.ChangedSchema) // its triggers may be in no catalog
 	if p.Begun() && txn.TakesSnapshot(plan.Kind) &&
-		slices.ContainsFunc(tables, func(rel *catalog.Relation) bool { return slices.ContainsFunc(x.LateTriggers(rel), defers) }) {
+		(unlisted || slices.ContainsFunc(tables, func(rel *catalog.Relation) bool { return slices.ContainsFunc(x.LateTriggers(rel), defers) })) {
 		p.Conn().QueueSilent(&wire.Query{SQL: `SELECT cleave.head_round()`})
 	}
-}
-
-func hasDeferrable(rel *catalog.Relation) bool {
-	return strategy.HasDeferrableTrigger(rel) || slices.ContainsFunc(rel.Children, hasDeferrable) ||
-		slices.ContainsFunc(rel.UniqueKeys, func(key *catalog.UniqueKey) bool { return key.Deferrable }) ||
-		slices.ContainsFunc(slices.Concat(rel.ForeignKeys, rel.ReferencedBy), func(key *catalog.ForeignKey) bool { return key.Deferrable })
 }
 
 // firesLate says whether a statement may leave such a trigger pending. Those of a temporary table are in no catalog.

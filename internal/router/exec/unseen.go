@@ -1,7 +1,8 @@
 package exec
 
 import (
-	"cleave/internal/cross/foreignkey"
+	"slices"
+
 	"cleave/internal/pg/sqlstate"
 	"cleave/internal/pg/wire"
 	"cleave/internal/router/sequences"
@@ -20,7 +21,7 @@ func (x *Executor) queueUnseen(p *txn.Participant, r *state.Request) {
 		p.Conn().QueueSilent(&discardPlans)
 	}
 	if r.Notes && (r.State.Calls || r.SessionState) && (r.Opaque || len(r.Changes) > 0) {
-		p.Conn().QueueSilent(new(foreignkey.WatchSettings(x.Tx.View.Catalog)))
+		p.Conn().QueueSilent(new(x.Keys.Enforcer().WatchSettings(slices.Concat(x.Keeper.MayHaveChanged(p), r.State.Defines))))
 	}
 	if r.State.Discards || r.State.FreeSQL && state.Mentions(r, analyze.DiscardsSequences) {
 		x.Sequences.MissPending()

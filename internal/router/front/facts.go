@@ -180,8 +180,8 @@ func (f *factSources) Startup() (string, error) {
 	maps.DeleteFunc(startup, func(name, _ string) bool {
 		return settings.IsCustom(name) || slices.Contains(settings.RoleSettings, name)
 	})
-	set := s.Keeper.SetByClient()
-	names := slices.AppendSeq(slices.AppendSeq(slices.Clip(set), maps.Keys(startup)), maps.Keys(s.Settings.Values())) // which keeps those that were reset
+	sources := s.Keeper.Sources()
+	names := slices.AppendSeq(slices.AppendSeq(slices.Collect(maps.Keys(sources)), maps.Keys(startup)), maps.Keys(s.Settings.Values())) // which keeps those that were reset
 	shown := wire.Text(`SELECT name, setting, source FROM pg_catalog.pg_settings
 		WHERE pg_catalog.lower(name) OPERATOR(pg_catalog.=) ANY (pg_catalog.string_to_array($1, ','))`, strings.Join(names, ","))
 	err := s.Tx.Outside(s.Stores.First(), s.Login, pool.NewSettings(nil), func(conn *pool.Conn) error {
@@ -191,9 +191,12 @@ func (f *factSources) Startup() (string, error) {
 		}
 		for i, row := range results[len(results)-1].Rows {
 			name, source := string(row[0]), string(results[0].Rows[i][2])
-			if slices.Contains(set, strings.ToLower(name)) {
+			switch lower := strings.ToLower(name); {
+			case sources[lower] == state.SetByClient:
 				source = "session"
-			} else if slices.Contains(s.Options, strings.ToLower(name)) {
+			case sources[lower] == state.PerhapsSet:
+				source = "" // which is refused
+			case slices.Contains(s.Options, lower):
 				source = "client"
 			}
 			rows[name] = map[string]string{"setting": string(row[1]), "source": source}

@@ -3,6 +3,7 @@ package front
 import (
 	"math/bits"
 
+	"cleave/internal/router/keys"
 	"cleave/internal/router/settings"
 	"cleave/internal/router/state"
 	"cleave/internal/router/strategy"
@@ -45,6 +46,7 @@ var steps = []step{
 	{"resets", mayReset, func(s *session, r *state.Request) error { return s.Keeper.RefuseLateResets(r) }},
 	{"hidden locks", func(p *analyze.Plan) bool { return p.State.FreeSQL || p.Commits || p.State.Cascades != nil },
 		func(s *session, r *state.Request) error { return s.executor.RefuseHiddenLocks(r) }},
+	{"timing", keys.MayConcernTiming, func(s *session, r *state.Request) error { return s.Keys.FollowTiming(r) }},
 	{"hidden roles", func(p *analyze.Plan) bool { return p.State.FreeSQL || p.State.QuotesRoles || p.State.MakesUnseen },
 		func(s *session, r *state.Request) error { return s.DDL.RefuseCommittedRoles(r) }},
 	{"unseen temporary", nil, (*session).RefuseUnseenTemporary},

@@ -77,6 +77,10 @@ type keyChecks struct {
 	late    bool                 // a deferred trigger may write a key as the transaction commits
 	unfired bool                 // it has yet to
 	catches bool                 // and may have a handler for its violation
+
+	hidden  []hiddenTiming
+	timed   []*catalog.Relation // the tables with deferrable constraints that it may have written
+	retimed bool                // its client has sent SET CONSTRAINTS
 }
 
 // Enforcer returns the transaction's, which it makes if need be.
@@ -227,6 +231,7 @@ func (k *Checker) ConstraintsSet(r *state.Request) error {
 	if err != nil {
 		return err
 	}
+	k.retimed = true
 	return k.AfterKeyChecks(k.Enforcer().SetConstraints(k.Tx.Context(), tree.GetConstraintsSetStmt(), r.Path))
 }
 

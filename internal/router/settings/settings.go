@@ -12,12 +12,14 @@ import (
 	"sync/atomic"
 
 	lru "github.com/hashicorp/golang-lru/v2"
+	pg "github.com/pganalyze/pg_query_go/v6"
 
 	"cleave/internal/pg/sqlstate"
 	"cleave/internal/pg/wire"
 	"cleave/internal/router/state"
 	"cleave/internal/router/txn"
 	"cleave/internal/sql/analyze"
+	"cleave/internal/sql/catalog"
 	"cleave/internal/store/pool"
 )
 
@@ -31,8 +33,8 @@ type Keeper struct {
 	*Shared
 
 	custom    customState
-	named     []string // the settings that SET has given a value since any RESET, as of its last commit
-	rolesAsOf uint64   // the schema's stamp when it last looked its roles up
+	sources   map[string]state.Source // as of its last commit
+	rolesAsOf uint64                  // the schema's stamp when it last looked its roles up
 
 	changed state.ByStore[changes] // by its transaction
 }
@@ -66,16 +68,11 @@ func New(s *state.Session, all *Shared) *Keeper {
 func (*Keeper) Dropped(*txn.Participant) {}
 
 // End implements state.Part.
-func (k *Keeper) End(committed bool) {
-	if committed && k.Tx.SettingsLast {
-		k.named = k.namedBySet(false)
-	}
-	k.changed.Clear()
-}
+func (k *Keeper) End(bool) { k.changed.Clear() }
 
 // Discard is DISCARD ALL.
 func (k *Keeper) Discard() error {
-	k.custom.tried, k.custom.obscure, k.named = 0, false, nil
+	k.custom.tried, k.custom.obscure, k.sources = 0, false, nil
 	return k.AdoptSettings(maps.Clone(k.Startup))
 }
 
@@ -113,9 +110,18 @@ func (k *Keeper) SetEnv(e *state.Env) {
 }
 
 var (
-	resets    = regexp.MustCompile(`(?is)^reset\b|\b(default|local)\s*$`)
+	likeReset = regexp.MustCompile(`(?is)^reset\b|\b(default|local|names)\s*$`)
 	resetting = regexp.MustCompile(`(?is)\breset\s|set_config\s*\([^,]*,\s*null\b`)
 )
+
+func isReset(r *state.Request) bool {
+	if !likeReset.MatchString(r.Shape) {
+		return false
+	}
+	tree, _ := r.Tree() // it has been parsed before
+	kind := tree.GetVariableSetStmt().GetKind()
+	return kind == pg.VariableSetKind_VAR_SET_DEFAULT || kind == pg.VariableSetKind_VAR_RESET || kind == pg.VariableSetKind_VAR_RESET_ALL
+}
 
 // Set handles SET and RESET. Inside runs one that is an ordinary statement.
 func (k *Keeper) Set(r *state.Request, inside func(*txn.Participant, *state.Request) (string, error)) (string, error) {
@@ -123,8 +129,8 @@ func (k *Keeper) Set(r *state.Request, inside func(*txn.Participant, *state.Requ
 	if r.Local && r.Alone {
 		k.Warn(sqlstate.NoActiveTransaction, "SET LOCAL can only be used in transaction blocks")
 	}
-	queries := []wire.Query{r.Plain()}
-	if resets.MatchString(r.Shape) { // a pooled connection does not know the client's start-up values
+	queries, resets := []wire.Query{r.Plain()}, isReset(r)
+	if resets { // a pooled connection does not know the client's start-up values
 		back := maps.Clone(k.Startup)
 		maps.DeleteFunc(back, func(name, _ string) bool { return r.Name != "" && name != r.Name })
 		queries = append(queries, pool.Assignments(back, r.Local)...)
@@ -145,7 +151,7 @@ func (k *Keeper) Set(r *state.Request, inside func(*txn.Participant, *state.Requ
 	}
 	k.noteSet(p, r)
 	for _, q := range queries {
-		l := state.Logged{Query: q, Locals: []string{r.Name}, Resets: resets.MatchString(r.Shape)}
+		l := state.Logged{Query: q, Locals: []string{r.Name}, Resets: resets}
 		if !r.Local {
 			l.Origin = &state.Setter{By: p, Name: r.Name, Sure: true}
 		}
@@ -206,6 +212,9 @@ func (k *Keeper) RiskSettings(p *txn.Participant, r *state.Request) {
 	forgetDeallocated(p, r)
 }
 
+// MayHaveChanged returns the names that RiskSettings has found for a participant.
+func (k *Keeper) MayHaveChanged(p *txn.Participant) []string { return k.changed.Of(p).names }
+
 // LogLocalSettings follows a statement that only gives settings values for the transaction. Other participants can repeat it.
 func (k *Keeper) LogLocalSettings(r *state.Request) error {
 	k.Tx.Record(state.Logged{Query: r.Query.Clone(), Locals: r.Settings}, r.RanAt)
@@ -244,10 +253,20 @@ func (k *Keeper) LearnSettings(r *state.Request, leftovers wire.Query, take func
 	if err := take(results[1].Rows[0]); err != nil {
 		return err
 	}
-	named := namedByCalls(r)
+	named, assignments := namedByCalls(r), slices.Concat(r.State.Assignments, analyze.AssignmentsIn(r.SQL), state.Passed(r, analyze.AssignmentsIn))
+	var sources map[string]state.Source
+	if !k.changed.Of(p).wroteNothing {
+		sources = k.sourcesIn(results[0], restored)
+	}
 	for _, q := range pool.Assignments(found, true) {
 		name := string(q.Params[0])
-		tx.Record(state.Logged{Query: q, Origin: &state.Setter{By: p, Name: name, Value: string(q.Params[1]), Named: slices.Contains(named, name)}}, p)
+		o := &state.Setter{By: p, Name: name, Value: string(q.Params[1]), Named: slices.Contains(named, name), Source: sources[name]}
+		for _, a := range assignments {
+			if a.Name == name || a.Name == catalog.AnySetting && (!a.Resets || !slices.Contains(RoleSettings, name)) {
+				o.MayLast, o.MayBeLocal, o.MaySet = o.MayLast || a.Lasting, o.MayBeLocal || a.Local, o.MaySet || !a.Resets && (a.Name == name || speaksOf(r, name))
+			}
+		}
+		tx.Record(state.Logged{Query: q, Origin: o}, p)
 	}
 	if string(results[2].Rows[0][0]) == "on" {
 		tx.Record(state.Logged{Query: wire.Query{SQL: `SET TRANSACTION READ ONLY`}, Mode: true}, p)
@@ -279,7 +298,7 @@ func (k *Keeper) settingsQuery(p *txn.Participant, condition string, locals bool
 // loggedNames returns the settings that the transaction is known to have changed, in any store.
 func (k *Keeper) loggedNames(locals bool) (names []string) {
 	for _, l := range k.Tx.Log {
-		if l.Origin != nil && (locals || l.Origin.Sure) {
+		if l.Origin != nil && (locals || l.Origin.Sure || l.Origin.MayLast && l.Origin.Source == state.NotSet) {
 			names = append(names, l.Origin.Name)
 		} else if locals {
 			names = append(names, l.Locals...)
@@ -334,6 +353,7 @@ func (k *Keeper) KeepSettings(hangUp func() error) {
 	}
 	after, lasting, sources := k.Settings.Values(), map[*txn.Participant]map[string]string{}, 0
 	var last *txn.Participant
+	var shown []map[string]state.Source
 	for _, p := range k.Tx.Participants() {
 		if k.changed.Of(p).lasted.Answers() == nil && k.mayWeakenCommit(p) && k.Tx.AwaitStandbys(p) != nil {
 			_ = hangUp() // which tells the client that the outcome is unknown
@@ -348,12 +368,15 @@ func (k *Keeper) KeepSettings(hangUp func() error) {
 			return
 		}
 		found, restored := k.settingsIn(p, results[0], true)
-		lasting[p] = found
+		if lasting[p] = found; k.changed.Of(p).unknown {
+			shown = append(shown, k.sourcesIn(results[0], restored))
+		}
 		k.takeResidue(p, results[1:])
 		k.changed.Of(p).unread = false
 		e, last, sources = read, p, sources+1+len(restored)
 	}
 	k.dropOverridden(lasting)
+	k.keepSources(shown)
 	for _, p := range k.Tx.Participants() {
 		k.noteLasting(p, lasting[p], after)
 	}

@@ -94,7 +94,23 @@ type Setter struct {
 	Sure  bool   // it is a SET or RESET. Any other was only seen after a statement, and may be local or no change at all.
 	Value string // that was seen
 	Named bool   // by a set_config for the session, in the statement's select list
+
+	Source Source // as that showed it
+
+	// What the statement's code says that it may have done.
+	MayLast, MayBeLocal bool
+	MaySet              bool // other than by RESET
 }
+
+// Source is what is known of a setting's pg_settings.source.
+type Source int
+
+// The zero Source tells nothing.
+const (
+	NotSet Source = iota + 1
+	SetByClient
+	PerhapsSet // to the value that the router had given the connection
+)
 
 // Subscription is a LISTEN or UNLISTEN, which takes effect when its transaction commits.
 type Subscription struct {

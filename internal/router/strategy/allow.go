@@ -96,6 +96,20 @@ func HasDeferrableTrigger(rel *catalog.Relation) bool {
 		slices.ContainsFunc(rel.Children, HasDeferrableTrigger)
 }
 
+// HasDeferrable is also true of a table with a deferrable key.
+func HasDeferrable(rel *catalog.Relation) bool {
+	return AnyDeferrable(rel, func(string, bool) bool { return true })
+}
+
+// AnyDeferrable tests those triggers and keys, by their names and whether they begin as deferred.
+func AnyDeferrable(rel *catalog.Relation, is func(name string, deferred bool) bool) bool {
+	isKey := func(key *catalog.ForeignKey) bool { return key.Deferrable && is(key.Name, key.Deferred) }
+	return slices.ContainsFunc(rel.Triggers, func(t *catalog.Trigger) bool { return t.Deferrable && is(t.Name, t.Deferred) }) ||
+		slices.ContainsFunc(rel.UniqueKeys, func(key *catalog.UniqueKey) bool { return key.Deferrable && is(key.Name, key.Deferred) }) ||
+		slices.ContainsFunc(rel.ForeignKeys, isKey) || slices.ContainsFunc(rel.ReferencedBy, isKey) ||
+		slices.ContainsFunc(rel.Children, func(child *catalog.Relation) bool { return AnyDeferrable(child, is) })
+}
+
 // MayDeferTriggers is also true of a table whose triggers may differ between stores.
 func MayDeferTriggers(rel *catalog.Relation) bool {
 	return rel.Drift != nil || HasDeferrableTrigger(rel)

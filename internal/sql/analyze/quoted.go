@@ -69,6 +69,7 @@ func (a *analysis) quoted(b body) {
 		a.plan.Notifies = a.plan.Notifies || b.opaque && QuotesNotify(text)
 		a.plan.LargeObjects = a.plan.LargeObjects || b.opaque && quotedLargeObject.MatchString(text)
 		if b.opaque {
+			a.hidesTimings(QuotedTimings(text))
 			a.plan.State.HiddenPages = cmp.Or(a.plan.State.HiddenPages, quotedPages.FindString(text))
 			a.plan.State.Statements = append(a.plan.State.Statements, QuotedStatements(text)...)
 		}

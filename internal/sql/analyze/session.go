@@ -26,6 +26,9 @@ type State struct {
 	AsksSetting     bool     // it reads some setting, perhaps in a view, default or policy
 	AsksIsolation   bool     // that setting is transaction_isolation
 
+	Assignments []Assignment // in its functions
+	Timings     []Timing     // behind HiddenTiming
+
 	Statements  []string // how the names begin of the prepared statements that its functions may use
 	CursorNames []string // of the cursors that its functions may use by a constant; "" if one catches the lack of a cursor
 
@@ -92,6 +95,7 @@ type State struct {
 // Any says whether the statement has to do with any of it, other than by a call, or a policy's or view's read of a setting.
 func (s State) Any() bool {
 	s.AsksServer, s.AsksSetting, s.Calls, s.Handles, s.Sorted, s.Volatile = false, false, false, false, false, false
+	s.Assignments, s.Timings = nil, nil
 	return !reflect.ValueOf(&s).Elem().IsZero()
 }
 
@@ -152,6 +156,7 @@ var (
 func (a *analysis) stateInFunction(f *catalog.Function) {
 	l := &a.plan.State
 	a.stateInDefinition(f)
+	l.Assignments = append(l.Assignments, AssignmentsIn(f.Source)...)
 	l.Stays = l.Stays || keepsState(f)
 	l.HidesLack = l.HidesLack || f.CatchesUndefined()
 	l.Handles = l.Handles || anyHandler.MatchString(f.Source)

@@ -305,7 +305,9 @@ func (a *analysis) statement(s scope, tree *pg.Node) {
 			a.depend(s, r.Query, false)
 		}
 	case *pg.ConstraintsSetStmt:
-		p.HiddenTiming = p.HiddenTiming || !s.own
+		if !s.own {
+			a.hidesTimings(TimingsOf(n, s.path))
+		}
 	case *pg.NotifyStmt:
 		p.Notifies = true
 	case *pg.ListenStmt, *pg.UnlistenStmt:

@@ -110,6 +110,7 @@ type UniqueKey struct {
 	Primary    bool
 	Plain      bool // unique over exactly Columns, for every row
 	Deferrable bool
+	Deferred   bool // at first
 }
 
 // Check is a check constraint. Its text is not loaded, because PostgreSQL locks the table to print it.
@@ -139,6 +140,7 @@ type Trigger struct {
 	Before      bool
 	Instead     bool
 	Deferrable  bool
+	Deferred    bool // at first
 	Transitions bool // it has a transition table
 	Function    *Function
 	Arguments   string // each with a comma after it

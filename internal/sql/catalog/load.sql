@@ -99,6 +99,7 @@ SELECT json_build_object(
 'Keys', (SELECT json_agg(x ORDER BY x.name) FROM (
     SELECT indrelid::int8 AS relation, relname AS name, (indkey::int2[])[0:indnkeyatts - 1] AS numbers,
         indisprimary AS primary, NOT indimmediate AS deferrable,
+        indexrelid IN (SELECT conindid FROM pg_constraint WHERE condeferred AND contype <> 'f') AS deferred,
         indisvalid AND NOT indisexclusion AND indpred IS NULL AND indexprs IS NULL AS plain
     FROM pg_index JOIN app ON app.oid = indrelid JOIN pg_class c ON c.oid = indexrelid
     WHERE indisunique OR indisexclusion) x),
@@ -109,7 +110,7 @@ SELECT json_build_object(
 
 'Triggers', (SELECT json_agg(x ORDER BY x.name) FROM (
     SELECT tgrelid::int8 AS relation, tgname AS name, tgtype AS type, tgattr::int2[] AS numbers, num_nonnulls(tgoldtable, tgnewtable) > 0 AS transitions,
-        tgdeferrable AS deferrable, tgfoid::int8 AS functionoid, tgqual::text AS tree, replace(encode(tgargs, 'escape'), chr(92) || '000', ',') AS arguments
+        tgdeferrable AS deferrable, tginitdeferred AS deferred, tgfoid::int8 AS functionoid, tgqual::text AS tree, replace(encode(tgargs, 'escape'), chr(92) || '000', ',') AS arguments
     FROM trig JOIN app ON app.oid = tgrelid WHERE NOT tgisinternal AND NOT ours AND tgenabled <> 'D') x),
 
 'ForeignKeys', (SELECT json_agg(x) FROM (

@@ -53,14 +53,21 @@ func ResetsIn(text string) (names []string) {
 		return nil
 	}
 	for _, match := range resetting.FindAllStringSubmatch(text, -1) {
-		name := strings.Join(strings.Fields(strings.ToLower(strings.ReplaceAll(match[1]+match[2]+match[3], `"`, ""))), "_")
-		switch {
-		case name == "time_zone":
-			name = "timezone"
-		case name == "" || strings.ContainsAny(name, "'%$") || strings.HasSuffix(name, "."):
-			name = AnySetting
-		}
-		names = append(names, name)
+		names = append(names, SettingNamed(match[1]+match[2]+match[3]))
 	}
 	return names
+}
+
+// SettingNamed takes the words that follow SET or RESET, perhaps in a piece of dynamic SQL.
+func SettingNamed(words string) string {
+	switch name := strings.Join(strings.Fields(strings.ToLower(strings.ReplaceAll(words, `"`, ""))), "_"); {
+	case name == "time_zone":
+		return "timezone"
+	case name == "authorization":
+		return "session_authorization"
+	case name == "" || strings.ContainsAny(name, "'%$") || strings.HasSuffix(name, "."):
+		return AnySetting
+	default:
+		return name
+	}
 }

@@ -109,7 +109,7 @@ func (w *rewriter) settings() string {
 	}
 	own := map[string]string{
 		"reset_val": `coalesce(began ->> 'setting', reset_val) AS reset_val`,
-		"source":    `CASE WHEN began ->> 'setting' = setting THEN began ->> 'source' ELSE source END AS source`,
+		"source":    `CASE WHEN began ->> 'setting' = setting THEN cleave.known_source(name, began ->> 'source') ELSE source END AS source`,
 	}
 	var results []string
 	for _, c := range w.columns("pg_settings") {

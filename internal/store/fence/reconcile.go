@@ -22,7 +22,7 @@ func Guard(ctx context.Context, db *pgxpool.Pool) (tables []uint32, err error) {
 	var relations []uint32
 	err = Gently(ctx, db, "look at the guards", func(tx pgx.Tx) error {
 		if _, err := tx.Exec(ctx, `SELECT cleave.refresh_members(), cleave.exhaust_sequences(), cleave.guard_setval(), (SELECT cleave.share_clock() FROM cleave.split LIMIT 1),
-			cleave.seal_dumps(), cleave.refuse_unwatched_ddl(), cleave.provide_readers()`); err != nil {
+			cleave.seal_dumps(), cleave.refuse_unwatched_ddl(), cleave.provide_readers(), cleave.add_empty_head()`); err != nil {
 			return err
 		}
 		return tx.QueryRow(ctx, `SELECT ARRAY(SELECT relation::oid FROM cleave.repairs()), ARRAY(SELECT relation::oid FROM cleave.misguarded(cleave.ddl_scope()))`).

@@ -18,26 +18,44 @@ BEGIN
     RETURN command + 2;
 END $$;
 
+-- Heads a round without giving the transaction an id, where cleave.add_empty_head has run.
+CREATE FUNCTION cleave.mark_head() RETURNS void LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
+BEGIN
+    IF EXISTS (SELECT FROM pg_trigger WHERE tgrelid = 'cleave.rounds'::regclass AND tgname = 'cleave_head') THEN
+        SET CONSTRAINTS cleave.head DEFERRED;
+        UPDATE cleave.rounds SET heads = true WHERE false;
+    ELSE
+        PERFORM cleave.mark_round(true);
+    END IF;
+END $$;
+
 -- Comes before each statement that may defer a trigger which defers something in turn.
 CREATE FUNCTION cleave.head_round() RETURNS void LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
 BEGIN
     IF current_setting('cleave.headed', true) IS DISTINCT FROM 'on' AND NOT current_setting('transaction_read_only')::boolean THEN
-        PERFORM cleave.mark_round(true), set_config('cleave.headed', 'on', true);
+        PERFORM cleave.mark_head(), set_config('cleave.headed', 'on', true);
     END IF;
 END $$;
 
--- Timing lists the client's SET CONSTRAINTS, as foreignkey.Enforcer has them. This may fire triggers, so it runs as the caller.
+-- Timing lists the transaction's SET CONSTRAINTS, as foreignkey.Enforcer has them. One in a function may not have run.
+CREATE FUNCTION cleave.deferrables(timing jsonb) RETURNS TABLE (id oid, schema oid, name name, deferred boolean, unsure boolean)
+LANGUAGE plpgsql STABLE SET search_path = pg_catalog, pg_temp SET jit = off AS $$
+BEGIN
+    RETURN QUERY SELECT k.oid, connamespace, conname, coalesce((said -> 'Deferred')::boolean, condeferred), said @> '{"Unsure": true}' IS TRUE
+    FROM pg_constraint k LEFT JOIN LATERAL (
+        SELECT said FROM jsonb_array_elements(timing) WITH ORDINALITY t (said, n)
+        WHERE said ->> 'Name' = '' OR said ->> 'Name' = conname AND connamespace = (
+            SELECT s.oid FROM jsonb_array_elements_text(said -> 'Path') WITH ORDINALITY p (item, place) JOIN pg_namespace s ON nspname = item
+            WHERE EXISTS (SELECT FROM pg_constraint WHERE (conname, connamespace) = (k.conname, s.oid)) ORDER BY place LIMIT 1)
+        ORDER BY n DESC LIMIT 1) last ON true
+    WHERE condeferrable AND pg_describe_object(k.tableoid, k.oid, 0) IS NOT NULL; -- an old snapshot shows those that have been dropped
+END $$;
+
+-- This may fire triggers, so it runs as the caller.
 CREATE FUNCTION cleave.restore_timing(timing jsonb) RETURNS void LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
 DECLARE
-    immediate text := (
-        SELECT string_agg(format('%s.%I', connamespace::regnamespace, conname), ', ') FROM pg_constraint k
-        WHERE condeferrable AND pg_describe_object(tableoid, oid, 0) IS NOT NULL -- an old snapshot shows those that have been dropped
-            AND has_schema_privilege(connamespace, 'USAGE') AND NOT pg_is_other_temp_schema(connamespace) AND NOT coalesce((
-            SELECT (said -> 'Deferred')::boolean FROM jsonb_array_elements(timing) WITH ORDINALITY t (said, n)
-            WHERE said ->> 'Name' = '' OR said ->> 'Name' = conname AND connamespace = (
-                SELECT s.oid FROM jsonb_array_elements_text(said -> 'Path') WITH ORDINALITY p (name, place) JOIN pg_namespace s ON nspname = name
-                WHERE EXISTS (SELECT FROM pg_constraint WHERE (conname, connamespace) = (k.conname, s.oid)) ORDER BY place LIMIT 1)
-            ORDER BY n DESC LIMIT 1), condeferred));
+    immediate text := (SELECT string_agg(format('%s.%I', schema::regnamespace, name), ', ') FROM cleave.deferrables(timing)
+        WHERE NOT deferred AND has_schema_privilege(schema, 'USAGE') AND NOT pg_is_other_temp_schema(schema));
 BEGIN
     SET CONSTRAINTS ALL DEFERRED;
     IF immediate IS NOT NULL THEN
@@ -59,10 +77,23 @@ END $$;
 CREATE CONSTRAINT TRIGGER head AFTER INSERT ON cleave.rounds INITIALLY DEFERRED FOR EACH ROW WHEN (NEW.heads) EXECUTE FUNCTION cleave.begin_round();
 ALTER TABLE cleave.rounds ENABLE ALWAYS TRIGGER head;
 
+-- Counts the writes of the tables with a trigger that a round might not fire when the commit would.
+CREATE FUNCTION cleave.untimed_writes(timing jsonb, headed boolean) RETURNS numeric LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp SET jit = off AS $$
+BEGIN
+    IF headed AND NOT timing @> '[{"Unsure": true}]' THEN
+        RETURN 0;
+    END IF;
+    RETURN (SELECT coalesce(sum(pg_stat_get_xact_tuples_inserted(tgrelid) * (tgtype & 4) + pg_stat_get_xact_tuples_deleted(tgrelid) * (tgtype & 8)
+            + pg_stat_get_xact_tuples_updated(tgrelid) * (tgtype & 16)), 0)
+        FROM cleave.deferrables(timing) JOIN pg_trigger ON tgconstraint = id WHERE NOT tgisinternal AND (unsure OR deferred AND NOT headed));
+END $$;
+
 -- Fires rounds until one has written nothing. A commit would fire them unwatched. They run as the caller, under its search_path.
 CREATE FUNCTION cleave.fire_deferred_triggers(timing jsonb) RETURNS void LANGUAGE plpgsql AS $$
 DECLARE
-    began pg_catalog.text;
+    began   pg_catalog.text;
+    headed  boolean := (pg_catalog.current_setting('cleave.headed', true) OPERATOR(pg_catalog.=) 'on') IS TRUE;
+    untimed numeric := cleave.untimed_writes(timing, headed);
 BEGIN
     LOOP
         PERFORM pg_catalog.set_config('cleave.timing', timing::pg_catalog.text, true), pg_catalog.set_config('cleave.round', '', true);
@@ -75,4 +106,8 @@ BEGIN
         EXIT WHEN cleave.mark_round(false) OPERATOR(pg_catalog.=) (began::bigint OPERATOR(pg_catalog.+) 2);
     END LOOP;
     PERFORM pg_catalog.set_config('cleave.timing', '', true);
+    IF cleave.untimed_writes(timing, headed) OPERATOR(pg_catalog.<>) untimed THEN
+        RAISE feature_not_supported USING MESSAGE = 'a deferred trigger has fired a deferrable one, and the router cannot tell when that is due',
+            HINT = 'Send SET CONSTRAINTS as a statement of its own, and end a procedure that commits with COMMIT.';
+    END IF;
 END $$;

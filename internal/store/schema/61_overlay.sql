@@ -37,3 +37,12 @@ BEGIN
     RAISE INFO USING ERRCODE = 'CL020', MESSAGE = format('%s %s %s', terminate, pid, timeout);
     RETURN true;
 END $$;
+
+-- A router gives a setting's source as empty if it cannot tell.
+CREATE FUNCTION cleave.known_source(name text, source text) RETURNS text LANGUAGE plpgsql STABLE PARALLEL SAFE COST 10000 AS $$
+BEGIN
+    IF source OPERATOR(pg_catalog.=) '' THEN
+        RAISE 'a router cannot tell the source of %, which a function may have given its first value', name USING ERRCODE = 'feature_not_supported', HINT = 'Send SET or RESET for it.';
+    END IF;
+    RETURN source;
+END $$;

@@ -15,7 +15,7 @@ BEGIN
         RETURN;
     END IF;
     SET LOCAL session_replication_role = replica;
-    PERFORM cleave.undo_default_privileges(), cleave.spare_event_triggers(), cleave.seal_dumps(), cleave.guard_setval();
+    PERFORM cleave.undo_default_privileges(), cleave.spare_event_triggers(), cleave.seal_dumps(), cleave.guard_setval(), cleave.add_empty_head();
     -- They fire by name, and none may come between cleave.note_actor and cleave.notice_ddl.
     CREATE EVENT TRIGGER cleave_command ON ddl_command_end EXECUTE FUNCTION cleave.note_actor();
     CREATE EVENT TRIGGER cleave_command_drop ON sql_drop EXECUTE FUNCTION cleave.note_actor();

@@ -1,9 +1,8 @@
 #!/usr/bin/python3
-# Expected to fail.
 """A function sets the session's role. The transaction leaves that role locally, and calls set_config in another store. After COMMIT the session has
 its login's role, where PostgreSQL has the function's. Breaks E1 and T1.
 
-Cause, not confirmed: the other store's local values are logged as settings that it may have set, and Keeper.dropOverridden lets them override the first's.
+Cause: the other store's local values are logged as settings that it may have set, and Keeper.dropOverridden lets them override the first's.
 CONTROL=1 stays in the first store.
 """
 import pathlib

@@ -1,5 +1,4 @@
 #!/usr/bin/python3
-# Expected to fail.
 """Some table has a deferred trigger with dynamic SQL. A transaction that calls a function with dynamic SQL, and writes nothing, is shown to have an id. Breaks T1."""
 import pathlib
 import sys

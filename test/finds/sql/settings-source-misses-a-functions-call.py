@@ -1,5 +1,4 @@
 #!/usr/bin/python3
-# Expected to fail.
 """pg_settings.source misses a set_config in a function that leaves a value as it was. Breaks T1."""
 from pair import pair
 
