@@ -338,6 +338,7 @@ func (s *Store) publish(ctx context.Context, node *pgxpool.Config, started time.
 	if next.givenUp {
 		s.woke.Store(nil)
 	}
+	next.renewed.Store(&next.sent)
 	s.setGrant(next)
 	return nil
 }

@@ -38,17 +38,20 @@ func (l *nodeList) all() []*pgxpool.Config {
 }
 
 // learnNodes starts to follow the nodes that the cluster file did not name, and those that have moved. A node that gives
-// other addresses for most has its own way to reach them, and tells of no move.
-func (s *Store) learnNodes(setting string) {
+// other addresses for most has its own way to reach them, and tells of no move, unless it follows a primary that cannot be found.
+func (s *Store) learnNodes(setting string, astray bool) {
 	s.nodes.mu.Lock()
 	defer s.nodes.mu.Unlock()
 	all := strings.Split(setting, ",")
+	if !slices.ContainsFunc(s.nodes.named, func(name string) bool { return strings.Contains(","+setting, ","+name+"=") }) {
+		return // it is external, or another store's node has been given the address
+	}
 	unknown := slices.DeleteFunc(slices.Clone(all), func(described string) bool {
 		return slices.ContainsFunc(s.nodes.configs, func(node *pgxpool.Config) bool { return strings.HasSuffix(described, "="+addrOf(node.ConnConfig)) })
 	})
 	for _, described := range unknown {
 		name, addr, ok := strings.Cut(described, "=")
-		if !ok || s.External || slices.Contains(s.nodes.named, name) && len(unknown) > len(all)/2 {
+		if !ok || !astray && slices.Contains(s.nodes.named, name) && len(unknown) > len(all)/2 {
 			continue
 		}
 		s.nodes.named = append(s.nodes.named, name)

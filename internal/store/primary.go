@@ -23,10 +23,11 @@ type Primary struct {
 	Pool  *pgxpool.Pool
 
 	node    *pgxpool.Config
-	started time.Time     // when its postmaster started; a restart makes a new Primary
-	conns   atomic.Int64  // open through it
-	open    sync.Map      // its keys are those connections
-	elected chan struct{} // closed by its first grant; until then it is an heir
+	started time.Time                 // when its postmaster started; a restart makes a new Primary
+	conns   atomic.Int64              // open through it
+	open    sync.Map                  // its keys are those connections
+	elected chan struct{}             // closed by its first grant; until then it is an heir
+	renewed atomic.Pointer[time.Time] // when its last grant's write was sent
 	ctx     context.Context
 	end     context.CancelCauseFunc
 }
@@ -64,6 +65,34 @@ func (p *Primary) confirm(ctx context.Context, conn *pgx.Conn) error {
 // SameServer says whether both are one run of one PostgreSQL. A router can lose a primary and find it again.
 func (p *Primary) SameServer(other *Primary) bool {
 	return p.node == other.node && p.started.Equal(other.started)
+}
+
+// Keeps waits until all that the primary had shown by a moment survives a failover. It says false if it is lost first, or its store is down.
+func (p *Primary) Keeps(ctx context.Context, moment time.Time) bool {
+	s := p.Store
+	for kicked := false; ; kicked = true {
+		s.mu.Lock()
+		g, changed := s.Last(), s.changed
+		s.mu.Unlock()
+		if sent := p.renewed.Load(); sent != nil && sent.After(moment) {
+			return true
+		}
+		if g.sent.After(moment) {
+			return g.Run() == p.Run()
+		}
+		if s.Want(); !kicked {
+			s.Kick()
+		}
+		select {
+		case <-changed:
+		case <-s.Down():
+			return false
+		case <-s.membership.Done():
+			return false
+		case <-ctx.Done():
+			return false
+		}
+	}
 }
 
 // Context ends when the node is known to be the primary no longer.

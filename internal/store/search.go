@@ -89,7 +89,7 @@ func (s *search) awaitPromotion(life context.Context) (seen sighting, err error)
 			return seen, err
 		}
 	}
-	for {
+	for unfed := time.Now(); ; {
 		var nodes string
 		before := seen.received
 		err := s.conn.QueryRow(ctx, sightingSQL, s.External, 2*timing.Heartbeat).
@@ -98,7 +98,10 @@ func (s *search) awaitPromotion(life context.Context) (seen sighting, err error)
 			return seen, err
 		}
 		s.set.reach.heard.Store(new(time.Now()))
-		if s.learnNodes(nodes); seen.standby && s.silence() < timing.SearchAfter {
+		if !seen.fed {
+			unfed = time.Now()
+		}
+		if s.learnNodes(nodes, min(time.Since(unfed), s.silence()) > downAfter); seen.standby && s.silence() < timing.SearchAfter {
 			return seen, errStandby
 		}
 		if s.noteHeir(life, s.node, seen); !seen.standby {

@@ -46,7 +46,7 @@ type State struct {
 	Authority     []Authority `json:"authority"`
 	Marks         Marks       `json:"marks"`
 
-	// Replicated is a transaction id before which every commit is on the standbys. Only a store with synchronous standbys has one.
+	// Replicated is a transaction id before which every commit is on disk, and on the standbys.
 	// A direct client's commit can show before it is, and in an external store so can one that gets a signal.
 	Replicated string `json:"replicated"`
 

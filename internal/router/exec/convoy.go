@@ -10,6 +10,7 @@ func (x *Executor) runConvoy(p *txn.Participant, r *state.Request, c state.Follo
 	if err := x.Tx.AwaitBarrier(p, r.Plan); err != nil {
 		return "", err
 	}
+	x.Tx.NoteRead(p.Store)
 	x.relay.convoy, r.Portal.Tagged = c, true
 	if tx := &x.Tx; c.EndsWithSync() && tx.State == state.Implicit && !p.Begun() && len(tx.Participants()) == 1 && len(tx.Log) == 0 {
 		_, err = x.runAlone(p, r)

@@ -100,6 +100,7 @@ func (s *session) dispatchOnce(r *state.Request) (tag string, err error) {
 		s.Tx.NoteStatement(r.Plan)
 		defer s.Tx.NoteStatement(nil)
 	}
+	defer s.Tx.EndReads()
 	s.BeginImplicit()
 	s.Tx.Alone = r.Alone && r.Kind != analyze.Begin
 	s.Deferral.Meet(r)
@@ -157,10 +158,14 @@ func (s *session) tryWithoutRunning(r *state.Request) (tag string, err error) {
 	if r.Kind == analyze.Set || r.State.SetsLocally {
 		return s.Keeper.TrySetLocally(r, s.Deferral.Rereads)
 	}
-	return s.Deferral.TryDefer(r)
+	if tag, err = s.Deferral.TryDefer(r); tag != "" && r.Kind == analyze.Select {
+		s.Tx.NoteReads(r.Plan)
+	}
+	return tag, err
 }
 
 func (s *session) perform(r *state.Request) (string, error) {
+	s.Tx.BeginReads()
 	if r.Kind == analyze.DDL || r.Kind == analyze.Prepare || r.Kind == analyze.Discard && r.Name != "" || r.Kind == analyze.Maintenance {
 		if err := s.Tx.BeforeSnapshot(s.Tx.Participant(s.Stores.First())); err != nil {
 			return "", err

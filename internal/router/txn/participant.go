@@ -40,6 +40,8 @@ type Participant struct {
 
 // progress is what a participant has done on its present connection.
 type progress struct {
+	readOn *store.Primary // of the first connection that it has had in this try of a statement
+
 	begun     bool
 	began     time.Time
 	opened    int          // pipelines
@@ -280,7 +282,7 @@ func (tx *Tx) Release(p *Participant) {
 	if p.conn == nil {
 		return
 	}
-	if p.Soiled {
+	if p.notePrimary(); p.Soiled {
 		p.conn.Close()
 	}
 	if tx.ChangedSchema {

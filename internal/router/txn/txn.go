@@ -106,6 +106,7 @@ type Tx struct {
 
 	participants []*Participant
 	entered      []entry // the groups that it has written or locked
+	reads        reads
 }
 
 // Traits are what a transaction has been found to be like. Forget clears them.
@@ -187,6 +188,7 @@ func (tx *Tx) Forget() {
 		tx.Release(p)
 	}
 	tx.LeaveGroups(0)
+	tx.reads.forget()
 	clear(tx.participants)
 	tx.participants, tx.Traits = tx.participants[:0], Traits{}
 }

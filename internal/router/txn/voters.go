@@ -8,7 +8,6 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"cleave/internal/pg/sqlstate"
 	"cleave/internal/pg/wire"
 	"cleave/internal/sql/analyze"
 	"cleave/internal/sql/catalog"
@@ -31,8 +30,6 @@ type Effects struct {
 	written     []*catalog.Relation        // those of Wrote that a plan has shown, as they were named then
 	planned     int64                      // the version of the catalog when it ran its first statement
 	serialReads map[*catalog.Relation]bool // what it has read under SERIALIZABLE
-
-	readUnder []*store.Grant // of each external store with a State.Replicated, when its statements first read there
 
 	declared bool     // it has run DECLARE ... WITH HOLD
 	queried  bool     // it has run a query of the client's
@@ -69,11 +66,8 @@ func with(tables []string, table string) []string {
 // NoteUse records what a statement may do to a participant.
 func (tx *Tx) NoteUse(p *Participant, plan *analyze.Plan) {
 	p.planned, p.DrewNothing = cmp.Or(p.planned, tx.View.Catalog.Version), false
-	for _, rel := range plan.Reads {
-		p.noteRead(tx.View.Place(rel.Group).Store)
-	}
-	if plan.Opaque {
-		p.noteRead(p.Store)
+	if tx.NoteReads(plan); plan.Opaque || len(plan.Reads) > 0 {
+		tx.NoteRead(p.Store)
 	}
 	for _, rel := range plan.Writes {
 		p.NoteTable(rel)
@@ -90,15 +84,6 @@ func (tx *Tx) NoteUse(p *Participant, plan *analyze.Plan) {
 	p.MustDecide, p.declared = p.MustDecide || plan.Notifies || plan.Temp || plan.DiffsView || plan.Hold, p.declared || plan.Hold
 	tx.ChangedSettings = tx.ChangedSettings || plan.SessionState
 	tx.SettingsLast = tx.SettingsLast || plan.SessionState && !plan.State.SetsLocally
-}
-
-func (p *Participant) noteRead(at *store.Store) {
-	if at == nil || !at.External { // it is nil in a flip
-		return
-	}
-	if g := at.Last(); g != nil && g.State.Replicated != "" && !slices.ContainsFunc(p.readUnder, func(g *store.Grant) bool { return g.Store == at }) {
-		p.readUnder = append(p.readUnder, g)
-	}
 }
 
 func (p *Participant) noteUnseenWrite() {
@@ -151,26 +136,6 @@ func (tx *Tx) FindWriters() error {
 		return nil
 	}
 	return cmp.Or(tx.askIfWritten(last), asking.Wait())
-}
-
-// KeepReads comes before a commit that writes. In an external store a signal can make a commit show before the standbys have it,
-// and what the transaction has read of that must not be lost while its write elsewhere stays. A voter's own commit sees to that.
-func (tx *Tx) KeepReads(voters []*Participant) error {
-	for _, p := range tx.participants {
-		for _, read := range p.readUnder {
-			if slices.ContainsFunc(voters, func(voter *Participant) bool { return voter.Store == read.Store }) {
-				continue
-			}
-			ctx, cancel := context.WithTimeout(tx.ctx, store.HoldLimit)
-			g, err := read.Store.Refresh(ctx)
-			cancel()
-			if err != nil || g.Run() != read.Run() {
-				return cmp.Or(tx.Interruption(), error(sqlstate.Errorf(sqlstate.Retry,
-					"store %s has lost its primary or its standbys, and perhaps a row that the transaction has read", read.Store.Name)))
-			}
-		}
-	}
-	return nil
 }
 
 // askIfWritten needs no lease, since a store that says no has nothing to lose.

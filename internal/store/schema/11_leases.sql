@@ -7,9 +7,7 @@ BEGIN
     IF pg_catalog.pg_sequence_last_value('cleave.schema_clock') <> (SELECT version FROM cleave.catalog) THEN
         PERFORM cleave.rewind_schema_clock();
     END IF;
-    IF pg_catalog.current_setting('synchronous_standby_names') <> '' THEN
-        replicated := pg_catalog.pg_snapshot_xmin(pg_catalog.pg_current_snapshot())::xid;
-    END IF;
+    replicated := pg_catalog.pg_snapshot_xmin(pg_catalog.pg_current_snapshot())::xid;
     IF who IS NULL THEN
         PERFORM pg_catalog.pg_logical_emit_message(true, 'cleave', '');
     ELSE
@@ -20,10 +18,7 @@ BEGIN
         RAISE object_not_in_prerequisite_state USING MESSAGE = 'the store has been upgraded to another format';
     END IF;
     COMMIT;
-    state := cleave.state(known);
-    IF replicated IS NOT NULL THEN
-        state := state::jsonb || pg_catalog.jsonb_build_object('replicated', replicated::text);
-    END IF;
+    state := cleave.state(known)::jsonb || pg_catalog.jsonb_build_object('replicated', replicated::text);
 END $$;
 
 -- The same for the leases of many routers that have nothing new to say. See extend.go.

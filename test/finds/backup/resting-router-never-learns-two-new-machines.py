@@ -1,5 +1,4 @@
 #!/usr/bin/python3
-# Expected to fail, by a race.
 """Two of a store's three machines are replaced, one after the other, as docs/stores.md says. A router that had no work for that store meanwhile never finds a primary
 on either of them, although the third node tells it their addresses. All its work on that store fails until it is restarted.
 

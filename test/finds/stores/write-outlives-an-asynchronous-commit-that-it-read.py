@@ -1,5 +1,4 @@
 #!/usr/bin/python3
-# Expected to fail, by a race.
 """No write in another store outlives a row that it has read, which a direct client had committed without the standbys.
 CONTROL=1 leaves its synchronous_commit on."""
 from unreplicated import judge
