@@ -6,6 +6,8 @@ import (
 	"regexp"
 	"strings"
 
+	"github.com/jackc/pgx/v5"
+
 	"cleave/internal/base/config"
 	"cleave/internal/store"
 	"cleave/internal/store/catalogedit"
@@ -48,9 +50,27 @@ func dump(ctx context.Context, c *config.Cluster, from *store.Primary, target st
 	} else if building {
 		return "", errors.New("an index is being built concurrently, or a partition is pending detach, which must end first")
 	}
+	schema, err := withVersions(ctx, conn, plainSQL(script.String()))
+	if err != nil {
+		return "", err
+	}
 	var search string
 	err = conn.QueryRow(ctx, catalogedit.AlteredSearch).Scan(&search)
-	return keys + plainSQL(script.String()) + search + rest, err
+	return keys + schema + search + rest, err
+}
+
+// withVersions has a script create each extension in the first store's version, if the target has that. pg_dump names none.
+func withVersions(ctx context.Context, first *pgx.Conn, script string) (string, error) {
+	rows, _ := first.Query(ctx, `SELECT E'--\n\n' || command || ';', format(E'--\n\nDO %L;', format($$BEGIN
+			EXECUTE concat(%L, (SELECT ' VERSION ' || quote_literal(version) FROM pg_available_extension_versions WHERE name = %L AND version = %L));
+		END$$, command, extname, extversion))
+		FROM pg_extension, format('CREATE EXTENSION IF NOT EXISTS %I WITH SCHEMA %s', extname, extnamespace::regnamespace) command`)
+	var dumped, exact string
+	_, err := pgx.ForEachRow(rows, []any{&dumped, &exact}, func() error {
+		script = strings.Replace(script, dumped, exact, 1)
+		return nil
+	})
+	return script, err
 }
 
 // undumpedSQL gives the statements for what pg_dump leaves out: the indexes whose concurrent build failed, the foreign
