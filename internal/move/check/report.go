@@ -36,6 +36,7 @@ type Finding struct {
 
 	identity string // a Subject that names no store
 	headline string // a shorter Subject
+	refused  bool   // it is recorded traffic that routers would refuse
 	uses     int64  // that the routers have counted, which ranks what has no rate yet
 }
 
@@ -72,6 +73,11 @@ type Report struct {
 	Estimate Estimate  `json:"estimate"`
 
 	Hot []traffic.Standing `json:"hot"` // of the transactions that write the group
+}
+
+// Refusals lists the recorded statements and transactions that routers would refuse after the flip.
+func (r *Report) Refusals() []Finding {
+	return slices.DeleteFunc(slices.Clone(r.Findings), func(f Finding) bool { return !f.refused })
 }
 
 func (r *Report) sort() {

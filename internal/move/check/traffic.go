@@ -107,7 +107,7 @@ func (m *move) judgeStatement(ctx context.Context, ask *planners, seen traffic.S
 		return f
 	}
 	f.Verdict, f.Action = BlocksFlip, "Split it into a statement for each store, in one transaction, or put its tables in one group."
-	f.Detail += " It would be refused: " + refusal + "."
+	f.Detail, f.refused = f.Detail+" It would be refused: "+refusal+".", true
 	return f
 }
 
@@ -157,6 +157,7 @@ func (m *move) judgeTransaction(p traffic.Pattern) Finding {
 		}
 	}
 	f := Finding{Verdict: BlocksFlip, Kind: "transaction", Subject: "on " + m.where(tables), identity: onTables(tables)}
+	f.refused = p.Serializable || len(mustDecide) > 1
 	switch {
 	case p.Serializable:
 		f.Detail = "It is SERIALIZABLE, which is refused across stores."

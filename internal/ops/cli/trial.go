@@ -14,11 +14,13 @@ import (
 	"github.com/spf13/cobra"
 
 	"cleave/internal/base/config"
+	"cleave/internal/move/check"
 	"cleave/internal/move/mover"
 	"cleave/internal/move/traffic"
 	"cleave/internal/router/trial"
 	"cleave/internal/serve"
 	"cleave/internal/sql/analyze"
+	"cleave/internal/store/group"
 )
 
 func init() { commands = append(commands, trialCommand) }
@@ -42,6 +44,15 @@ func trialCommand(a *app) *cobra.Command {
 		if err != nil {
 			return nil, err
 		}
+		place, err := group.Locate(ctx, c.Stores, group.Group{ID: job.Group, Name: args[0]})
+		if err != nil {
+			return nil, err
+		}
+		report, err := check.Run(ctx, c.Stores, args[0], place.Peer)
+		if err != nil {
+			return nil, err
+		}
+		refused := report.Refusals()
 		seen, err := traffic.Load(ctx, c.Stores)
 		for _, s := range seen {
 			if i := slices.IndexFunc(timings, func(t trial.Timing) bool { return t.Statement == s.Shape }); i >= 0 && s.HasRate() {
@@ -51,12 +62,15 @@ func trialCommand(a *app) *cobra.Command {
 		slices.SortFunc(timings, func(a, b trial.Timing) int {
 			return cmp.Or(cmp.Compare(b.Fails, a.Fails), cmp.Compare(b.AfterMS-b.NowMS, a.AfterMS-a.NowMS))
 		})
+		if len(refused) > 0 {
+			err = errors.New("something that works now would be refused after the flip")
+		}
 		if len(timings) > 0 && timings[0].Fails != "" {
 			err = errors.New("a read that works now would fail after the flip")
 		} else if len(timings) > 0 && *limit > 0 && timings[0].AfterMS-timings[0].NowMS > 1000*limit.Seconds() {
 			err = fmt.Errorf("a read would take over %v longer after the flip", *limit)
 		}
-		return &answer{map[string]any{"reads": timings, "silent": silent}, describeTrial(timings, silent)}, err
+		return &answer{map[string]any{"reads": timings, "refused": refused, "silent": silent}, describeTrial(timings, refused, silent)}, err
 	})
 }
 
@@ -85,7 +99,7 @@ func (a *app) askForTrials(ctx context.Context, group int) (timings []trial.Timi
 	return timings, silent, nil
 }
 
-func describeTrial(timings []trial.Timing, silent []string) string {
+func describeTrial(timings []trial.Timing, refused []check.Finding, silent []string) string {
 	const width = 160
 	lines := []string{"   now ms  after ms  a second  statement"}
 	if len(timings) == 0 {
@@ -102,6 +116,9 @@ func describeTrial(timings []trial.Timing, silent []string) string {
 		if t.Untimed != "" {
 			lines = append(lines, "    Not timed: "+t.Untimed)
 		}
+	}
+	for _, f := range refused {
+		lines = append(lines, f.String())
 	}
 	for _, router := range silent {
 		lines = append(lines, "This lacks the reads of "+router)

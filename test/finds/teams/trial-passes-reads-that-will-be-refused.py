@@ -1,5 +1,4 @@
 #!/usr/bin/python3
-# Expected to fail.
 """`cleave trial` exits 0, and even gives a time, for a join of a SERIALIZABLE session, which gets 0A000 after the flip. It says nothing of a join that reads tableoid,
 which is refused too. Breaks check.md: "The command fails if one would be refused". (The flip is forced, so that the script does not depend on `cleave check`.)
 
