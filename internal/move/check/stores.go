@@ -1,13 +1,16 @@
 package check
 
 import (
+	"cmp"
 	"context"
 	"fmt"
+	"maps"
 	"slices"
 	"strings"
 	"time"
 
 	"cleave/internal/base/config"
+	"cleave/internal/move/replicate"
 	"cleave/internal/sql/dialect"
 	"cleave/internal/store"
 )
@@ -15,16 +18,17 @@ import (
 // facts is what a store's PostgreSQL says of itself.
 type facts struct {
 	*store.Store
-	Major                 int
-	Text                  config.Text
-	Sorted                string // a digest of how a sample of text sorts
-	Extensions, Available []string
-	Ordinary              []string // the roles that are no superusers, quoted
-	User                  string   // cleave's own, quoted
-	Superuser, Seeded     bool
-	Fsync, Synchronous    bool
-	Standbys, Lagging     int    // all, and those that commits do not wait for
-	Occupant              string // a table that is there already
+	Major              int
+	Text               config.Text
+	Sorted             string              // a digest of how a sample of text sorts
+	Extensions         map[string]string   // their versions
+	Available          map[string][]string // likewise, the default first
+	Ordinary           []string            // the roles that are no superusers, quoted
+	User               string              // cleave's own, quoted
+	Superuser, Seeded  bool
+	Fsync, Synchronous bool
+	Standbys, Lagging  int    // all, and those that commits do not wait for
+	Occupant           string // a table that is there already
 }
 
 const factsSQL = `
@@ -32,8 +36,9 @@ const factsSQL = `
 		'Major', current_setting('server_version_num')::int / 10000,
 		'Text', (` + store.TextSQL + `),
 		'Sorted', (` + sortedSQL + `),
-		'Extensions', (SELECT json_agg(extname) FROM pg_extension),
-		'Available', (SELECT json_agg(name) FROM pg_available_extensions),
+		'Extensions', (SELECT json_object_agg(extname, extversion) FROM pg_extension),
+		'Available', (SELECT json_object_agg(name, default_version || versions) FROM pg_available_extensions
+			LEFT JOIN (SELECT name, array_agg(version) AS versions FROM pg_available_extension_versions GROUP BY name) v USING (name)),
 		'Ordinary', (SELECT json_agg(quote_ident(rolname)) FROM pg_roles WHERE NOT rolsuper),
 		'User', quote_ident(current_user),
 		'Superuser', cleave.is_superuser(),
@@ -78,6 +83,8 @@ func (m *move) checkStores(ctx context.Context) error {
 		m.checkPrivileges(f)
 	}
 	m.checkTarget(all[m.stores.First()], all[m.target])
+	m.checkConnections(all[m.source])
+	m.checkConnections(all[m.target])
 	m.checkPreparing()
 	return m.checkKeywords(ctx, all[m.stores.First()], all[m.target])
 }
@@ -119,6 +126,22 @@ func (m *move) checkDurability(f *facts) {
 	}
 }
 
+// checkConnections leaves applications two thirds of a store's connections.
+func (m *move) checkConnections(f *facts) {
+	g, moves := f.Last(), 1
+	for _, a := range g.State.Authority {
+		if a.Peer != "" && a.Group == m.group {
+			return
+		} else if a.Peer != "" {
+			moves++
+		}
+	}
+	if needed := moves * replicate.SteadyConnections; needed > g.Connections/3 {
+		m.addForStore(BlocksMove, f, "Finish or abort another move first, or raise max_connections.",
+			"Its %d moves would keep %d of its %d connections.", moves, needed, g.Connections)
+	}
+}
+
 func (m *move) checkPrivileges(f *facts) {
 	if !f.Superuser {
 		m.addForStore(BlocksMove, f, fmt.Sprintf("Have a superuser run `ALTER ROLE %s SUPERUSER` there. Nothing needs a restart.", f.User),
@@ -146,14 +169,32 @@ func (m *move) checkTarget(first, target *facts) {
 			"cleave's user there is %s, and store %s has an ordinary role of that name, which would become a superuser.", target.User, first.Name)
 	}
 	m.checkText(first, target)
-	for _, name := range first.Extensions {
-		if !slices.Contains(target.Available, name) {
-			m.addForStore(BlocksMove, target, "Install it on each of the store's machines.", "It lacks extension %s.", name)
-		}
+	for _, name := range slices.Sorted(maps.Keys(first.Extensions)) {
+		m.checkExtension(name, first, target)
 	}
 	if first.Major != target.Major {
 		m.addForStore(Costs, target, "", "It runs PostgreSQL %d, and store %s runs %d. The schema, and each change to it, must suit both.", target.Major, first.Name, first.Major)
 	}
+}
+
+// checkExtension allows another version only to another PostgreSQL that cannot be given the first store's.
+func (m *move) checkExtension(name string, first, target *facts) {
+	wanted, available := first.Extensions[name], target.Available[name]
+	if available == nil {
+		m.addForStore(BlocksMove, target, "Install it on each of the store's machines.", "It lacks extension %s.", name)
+		return
+	}
+	possible := slices.Contains(available, wanted)
+	version := cmp.Or(target.Extensions[name], available[max(slices.Index(available, wanted), 0)])
+	if version == wanted {
+		return
+	}
+	verdict := BlocksMove
+	if target.Major != first.Major && (!possible || target.Seeded) {
+		verdict = Costs
+	}
+	m.addForStore(verdict, target, "Install the same version for both, and run ALTER EXTENSION ... UPDATE through a router.",
+		"Its extension %s has version %s, and that of store %s has %s, so their answers may differ.", name, version, first.Name, wanted)
 }
 
 // checkPreparing allows one store that cannot prepare, which then decides every transaction that it is part of.

@@ -104,7 +104,8 @@ func (s *session) connectTo(at *store.Store) (*side, error) {
 		}
 	}
 	store.ForBulk(config.ConnConfig)
-	config.MaxConns = int32(4*s.options.Workers + 4) // so that the backfill and a verification never starve the relay
+	config.MaxConns = int32(4*max(s.options.Workers, mostWorkers) + 4) // so that the backfill and a verification never starve the relay
+	config.MaxConnIdleTime, config.HealthCheckPeriod = idleLimit, idleLimit/3
 	config.AfterConnect = func(ctx context.Context, conn *pgx.Conn) error {
 		return exec(ctx, conn, `SELECT cleave.act_as_relay()`)
 	}

@@ -19,7 +19,8 @@ import (
 
 // Options tunes a Stream. The zero value suits most.
 type Options struct {
-	// Workers is how many connections to each store the relay may use at once. The backfill has as many again. Default 8.
+	// Workers is how many connections to each store the relay may use at once. The backfill has as many again.
+	// The default suits the stores' max_connections.
 	Workers int
 
 	chunkBytes  int64              // of a table's pages in one chunk of the copy or of a verification
@@ -48,7 +49,7 @@ type Stream struct {
 
 // New describes a stream. Nothing happens until Run.
 func New(group int, source, target *store.Store, o Options) *Stream {
-	o.Workers = cmp.Or(o.Workers, 8)
+	o.Workers = cmp.Or(o.Workers, min(workersFor(source), workersFor(target)))
 	o.chunkBytes = cmp.Or(o.chunkBytes, 16<<20)
 	o.windowKeys = cmp.Or(o.windowKeys, 400_000)
 	o.rotateBytes = cmp.Or(o.rotateBytes, 256<<10)
