@@ -78,6 +78,7 @@ type Row struct {
 	Allowed   bool     // the role may insert it, its table is as it was defined, its id is unused, and no index entry of its is large
 	Passes    bool     // its checks
 	Duplicate bool
+	Contested bool // a row that the rehearsal cannot see has one of its keys
 	Claims    []Claim
 	Parents   []Parent
 	Returning [][]byte
@@ -321,10 +322,23 @@ func (w *writer) uniqueProbes(r *Insertion, fresh []bool) (list []string) {
 		probe.spelt = len(probe.columns) == len(u.Terms) && !u.NullsEqual && !slices.ContainsFunc(probe.columns, func(i int) bool { return family(w.table.Columns[i].BaseOID) == 0 })
 		r.uniques = append(r.uniques, probe)
 		list = append(list,
-			fmt.Sprintf("CASE WHEN %s THEN EXISTS (SELECT FROM %s WHERE %s OFFSET 0) END", applies, w.table.Table, strings.Join(equal, " AND ")),
+			fmt.Sprintf("CASE WHEN %s THEN %s END", applies, w.hasKey(u, strings.Join(equal, " AND "))),
 			fmt.Sprintf("CASE WHEN %s THEN pg_catalog.hash_record_extended(ROW(%s), 0) END", applies, strings.Join(values, ", ")))
 	}
 	return list
+}
+
+// hasKey returns the expression for whether a row has a key. It is null if only the index has that, as while its row is not committed.
+// PostgreSQL's count of the entries that it has read shows those. A first look marks the dead ones, which a second then skips.
+func (w *writer) hasKey(u Unique, condition string) string {
+	exists := fmt.Sprintf("EXISTS (SELECT FROM %s WHERE %s OFFSET 0)", w.table.Table, condition)
+	if u.NullsEqual { // whose search may read other keys' entries
+		return exists
+	}
+	index := literal.Text(u.Name) + "::pg_catalog.regclass"
+	entries := "pg_catalog.pg_stat_get_xact_tuples_returned(" + index + ")"
+	unseen := fmt.Sprintf("(%[1]s OPERATOR(pg_catalog.<>) CASE WHEN NOT %[2]s THEN %[1]s END)", entries, exists)
+	return fmt.Sprintf("CASE WHEN %[1]s IS FALSE THEN false ELSE CASE %[1]s WHEN true THEN NULL WHEN false THEN false ELSE true END END", unseen)
 }
 
 // idWindow is how many of a sequence's next values must be unused, if a row is to get one of them later.
@@ -404,6 +418,7 @@ func (r *Insertion) Read(result wire.Result) []Row {
 		row.Values, row.Allowed, row.Passes, fields = fields[:width:width], IsTrue(fields[width]), IsTrue(fields[width+1]), fields[width+2:]
 		for _, u := range r.uniques {
 			if row.Duplicate = row.Duplicate || IsTrue(fields[0]); fields[1] != nil {
+				row.Contested = row.Contested || fields[0] == nil
 				row.Claims = append(row.Claims, u.claim(row.Values, fields[1]))
 			}
 			fields = fields[2:]

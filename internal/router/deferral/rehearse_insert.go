@@ -157,6 +157,9 @@ func (d *Deferral) judgeRows(item *deferred, rows []shape.Row, claimed bool) (a 
 			return a, again, err
 		}
 	}
+	if slices.ContainsFunc(rows, func(row shape.Row) bool { return row.Contested }) && !d.hasReallyWritten(in.Table.Relation) { // it waits for that row in the store
+		return answer{obstacle: errTaken}, false, nil
+	}
 	if slices.ContainsFunc(peeks, func(present func() bool) bool { return !present() }) {
 		return answer{obstacle: errNoParent}, false, d.Tx.Interruption()
 	}
