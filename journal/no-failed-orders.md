@@ -42,10 +42,10 @@ Each needs something that the sale does not do.
 
 | It takes | Where |
 | --- | --- |
-| A client that keeps a ticket for over 1 s while others want its row, or a roamer that runs for over 0.5 s | `queue/ticket.go`, `queue/roam.go` |
+| A ticket that is not [renewed](renewals.md) for 1 s, or a roamer that runs for over 0.5 s or meets a slow order's row unforeseen | `queue/ticket.go`, `queue/roam.go` |
 | A ticket that goes on to read a table, which its kind seldom does, or to draw more than its kind ever has, while later ones are open | `queue/hold.go`, `isInterleaved` |
 | A direct client, a cascade or a deferred trigger that changes a row with tickets | `queue/row.go` |
-| A transaction with writes of its own whose row is held at its commit for 10 s, or for 1 s while it blocks another | `deferral/deferred.go` |
+| A transaction with writes of its own that waits at its commit for 45 s, or blocks another while its row's holder is blocked | `deferral/deferred.go` |
 | A sell-out, a deleted parent, a schema change or a table lock that makes an answer false | `batch/share.go`, `deferral/flush.go` |
 | Overload of a row, the batches or a pool | `queue/hold.go`, `hot/door.go`, `store/pool` |
 | A flip with `--evict`, or a snapshot that is older than a flip | `router/txn` |

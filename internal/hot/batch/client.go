@@ -49,6 +49,7 @@ type Txn struct {
 	stays  []queue.Stay
 
 	watches []context.CancelFunc // see watchHolder
+	renews  bool                 // see KeepRenewing
 	granted time.Time            // when it was first granted rows to hold
 	had     time.Duration        // rows, once it has given them up
 }

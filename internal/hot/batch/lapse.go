@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"cleave/internal/base/sleep"
+	"cleave/internal/hot/queue"
 	"cleave/internal/store"
 )
 
@@ -46,6 +47,24 @@ func (c *Client) watchHolder(t *Txn, stores []int) {
 			}
 		}
 	}(Txn{id: t.id, at: t.at})
+}
+
+const renewalEvery = 200 * time.Millisecond
+
+// KeepRenewing follows a request. If others may wait for what that has got, they do so for as long as the transaction's activity shows that to be no deadlock.
+func (c *Client) KeepRenewing(t *Txn, want queue.Want, stores []int, activity func() (goesOn, blocked bool)) {
+	if t.renews || t.at == nil || want != queue.Ticket && want != queue.Hold && want != queue.Claim {
+		return
+	}
+	ctx, stop := context.WithCancel(c.own.Stores.Context())
+	t.watches, t.renews = append(t.watches, stop), true
+	go func(id queue.ID, at endpoint) {
+		for sleep.For(ctx, renewalEvery) {
+			if goesOn, blocked := activity(); (goesOn || blocked) && !slices.ContainsFunc(stores, c.hasLost) {
+				at.Tell(method, encode(&Request{Txn: id, Renewal: &Renewal{Blocked: blocked}}))
+			}
+		}
+	}(t.id, t.at)
 }
 
 // reset leaves only how long the transaction has had its rows.

@@ -13,7 +13,7 @@ import (
 )
 
 // method carries the version of these messages.
-const method = "hot/10"
+const method = "hot/11"
 
 // Request is what a router asks of the queue for one transaction.
 type Request struct {
@@ -25,6 +25,7 @@ type Request struct {
 	Claiming bool         // of End: it keeps its claims until another
 	Locked   *Locked      // in place of a request
 	Drew     *Drew        // likewise
+	Renewal  *Renewal     // likewise
 	Notes    []Note       // that it has found under its locks
 	Traces   []Traced     // likewise
 	Stays    []queue.Stay // of End
@@ -42,6 +43,12 @@ type Drew struct {
 	_    struct{} `cbor:",toarray"`
 	Turn int
 	Last bool
+}
+
+// Renewal says that others should go on waiting for a transaction. See queue.Renew.
+type Renewal struct {
+	_       struct{} `cbor:",toarray"`
+	Blocked bool
 }
 
 // Branch is a prepared participant of a transaction that has a ticket.

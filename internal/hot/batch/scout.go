@@ -80,6 +80,18 @@ func (s *Service) scoutFor(table string) *scout {
 	return s.tables[table]
 }
 
+func (s *Service) byScout(rows []string, traces []queue.Trace) map[*scout]map[string]queue.Trace {
+	byTable := map[*scout]map[string]queue.Trace{}
+	for i, row := range rows {
+		sc := s.scoutFor(shape.TableOfRow(row))
+		if byTable[sc] == nil {
+			byTable[sc] = map[string]queue.Trace{}
+		}
+		byTable[sc][row] = traces[i]
+	}
+	return byTable
+}
+
 func (sc *scout) learn(spec *shape.Spec, o *origin) {
 	if m := sc.means.Load(); m == nil || *m != (means{spec, o}) {
 		sc.means.Store(&means{spec, o})
@@ -93,22 +105,27 @@ func (sc *scout) look(some map[string]queue.Trace, patient bool) {
 		for _, more := range all {
 			maps.Copy(traces, more)
 		}
-		rows := slices.Collect(maps.Keys(traces))
-		found, xmin, err := sc.query(rows, traces)
-		passing := err != nil && sc.mayPass(err)
-		sc.post(func(now time.Time) {
-			if xmin != 0 {
-				sc.noteHorizon(horizon{now, xmin})
+		sc.report(traces, nil)
+	})
+}
+
+// report tells the queue how it finds rows. Keep, unless it is nil, is left a connection whose transaction still has them locked.
+func (sc *scout) report(traces map[string]queue.Trace, keep func(*pool.Conn)) {
+	rows := slices.Collect(maps.Keys(traces))
+	found, xmin, err := sc.query(rows, traces, keep)
+	passing := err != nil && sc.mayPass(err)
+	sc.post(func(now time.Time) {
+		if xmin != 0 {
+			sc.noteHorizon(horizon{now, xmin})
+		}
+		for _, row := range rows {
+			if passing {
+				sc.queue.Unseen(now, row)
+			} else { // a batch meets any lasting error too, and refuses those whom it concerns
+				s := found[row]
+				sc.queue.Seen(now, row, queue.Sighting{Version: s.version, Settled: sc.settled(s.version, now), Held: s.held, Trace: s.trace, Ended: sc.ended(s.trace, now)})
 			}
-			for _, row := range rows {
-				if passing {
-					sc.queue.Unseen(now, row)
-				} else { // a batch meets any lasting error too, and refuses those whom it concerns
-					s := found[row]
-					sc.queue.Seen(now, row, queue.Sighting{Version: s.version, Settled: sc.settled(s.version, now), Held: s.held, Trace: s.trace, Ended: sc.ended(s.trace, now)})
-				}
-			}
-		})
+		}
 	})
 }
 
@@ -119,7 +136,7 @@ func (sc *scout) mayPass(err error) bool {
 	return (code == "" || code == sqlstate.Retry || isWait(code) || isPassing(code)) && (at == nil || at.Name == spec.Store)
 }
 
-func (sc *scout) query(rows []string, traces map[string]queue.Trace) (found map[string]sighting, xmin uint32, err error) {
+func (sc *scout) query(rows []string, traces map[string]queue.Trace, keep func(*pool.Conn)) (found map[string]sighting, xmin uint32, err error) {
 	m := sc.means.Load()
 	if m == nil {
 		return nil, 0, nil
@@ -132,12 +149,18 @@ func (sc *scout) query(rows []string, traces map[string]queue.Trace) (found map[
 	if err != nil {
 		return nil, 0, err
 	}
-	defer conn.Release()
+	if keep == nil {
+		defer conn.Release()
+	} else {
+		conn.QueueSilent(&wire.Query{SQL: "BEGIN"})
+		defer keep(conn)
+	}
 	begin := wire.Text(`SELECT pg_snapshot_xmin(pg_current_snapshot())::xid, cleave.begin_rehearsals('')`)
 	begin.ResultFormats = binaryFormat
 	lock, read := sc.watchOf(m.spec.Name()).lockQuery(m.spec, rows, queue.Turn{Traces: traces}, sc.oldest.Load())
 	results, err := conn.Exec(context.Background(), begin, noteQuery(lastNote, m.spec.Table, sc.name), lock)
 	if err != nil {
+		rollBack(conn)
 		_, _ = conn.Exec(context.Background(), letInAfterError) // or the connection is lost
 		return nil, 0, err
 	}

@@ -143,11 +143,16 @@ func (s *Service) Serve(server *rpc.Server) {
 
 // HeldUp says whether a commit waits for a lock. No store shows that: a batch leaves such a member out, to try again later.
 func (s *Service) HeldUp(ctx context.Context) bool {
+	return s.consult(ctx, func(time.Time) bool { return s.queue.HeldUp() })
+}
+
+// consult has the queue's goroutine answer a question.
+func (s *Service) consult(ctx context.Context, question func(now time.Time) bool) bool {
 	answer := make(chan bool, 1)
-	s.post(func(time.Time) { answer <- s.queue.HeldUp() })
+	s.post(func(now time.Time) { answer <- question(now) })
 	select {
-	case held := <-answer:
-		return held
+	case yes := <-answer:
+		return yes
 	case <-ctx.Done():
 		return false
 	}
@@ -178,6 +183,9 @@ func (s *Service) handle(ctx context.Context, request []byte) ([]byte, error) {
 		return nil, nil
 	case c.Drew != nil:
 		s.post(func(time.Time) { s.queue.Drawn(c.Txn, c.Drew.Turn, c.Drew.Last) })
+		return nil, nil
+	case c.Renewal != nil:
+		s.post(func(now time.Time) { s.queue.Renew(now, c.Txn, c.Renewal.Blocked) })
 		return nil, nil
 	case c.Locked != nil:
 		s.post(func(now time.Time) { s.takeReport(now, c) })
@@ -326,6 +334,10 @@ func (s *Service) perform(action queue.Action) {
 		c := s.calls[a.ID]
 		delete(s.calls, a.ID)
 		c.reply.Batons, c.reply.Lockers, c.reply.Awaited = a.Batons, a.Lockers, a.Awaited
+		if c.Pin && a.Verdict == queue.Granted {
+			s.pin(c, a)
+			return
+		}
 		if c.reply.Serial = s.ranks + int64(a.Place); c.Baton != 0 && a.Verdict == queue.Granted {
 			s.afterDraws(c.Sequences, c.done)
 			return
@@ -343,15 +355,7 @@ func (s *Service) perform(action queue.Action) {
 			}
 		}()
 	case queue.Scout:
-		byTable := map[*scout]map[string]queue.Trace{}
-		for i, row := range a.Rows {
-			sc := s.scoutFor(shape.TableOfRow(row))
-			if byTable[sc] == nil {
-				byTable[sc] = map[string]queue.Trace{}
-			}
-			byTable[sc][row] = a.Traces[i]
-		}
-		for sc, rows := range byTable {
+		for sc, rows := range s.byScout(a.Rows, a.Traces) {
 			go sc.look(rows, a.Patient)
 		}
 	case queue.Start:

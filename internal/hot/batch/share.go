@@ -328,14 +328,18 @@ func (sh *share) release() {
 	if sh.conn == nil {
 		return
 	}
-	if sh.conn.TxStatus != 'I' && sh.conn.Lost() == nil {
-		_, _ = sh.conn.Exec(context.Background(), wire.Query{SQL: "ROLLBACK"}) // Release closes it otherwise
-	}
+	rollBack(sh.conn)
 	if sh.lockFailed {
 		_, _ = sh.conn.Exec(context.Background(), letInAfterError) // or the connection is lost
 	}
 	sh.conn.Release()
 	sh.conn = nil
+}
+
+func rollBack(conn *pool.Conn) {
+	if conn.TxStatus != 'I' && conn.Lost() == nil {
+		_, _ = conn.Exec(context.Background(), wire.Query{SQL: "ROLLBACK"}) // Release closes it otherwise
+	}
 }
 
 // isWait says whether a statement gave up waiting for a lock.

@@ -13,6 +13,7 @@ type pass struct {
 	memberAhead bool // waits for it
 	readyAhead  bool // and holders are to let it go first
 	drawAhead   bool // a member will draw its ids once the row's tickets are in, so no further ones are issued
+	lingered    bool // a ticket lingers at it
 	batch       *Batch
 	skipped     int // of the tickets, so many at the front have no ids that are waited for
 }
@@ -42,11 +43,11 @@ func (q *Queue) Advance(now time.Time) (actions []Action, waiting bool) {
 	}
 	a.survey()
 	for _, t := range q.line {
-		if t.Want != nothing && t.batch == nil {
+		if t.waits() {
 			scouts := len(a.scouts)
 			a.serve(t)
 			a.hurried = a.hurried || len(a.scouts) > scouts && !t.Patient
-			a.waiting = a.waiting || t.Want != nothing && t.batch == nil
+			a.waiting = a.waiting || t.waits()
 		}
 		if t.Want == Hold || t.Want == Approach || t.near && t.held == nil && now.Sub(t.since) < backlogPatience {
 			for _, r := range t.rows {
@@ -77,6 +78,9 @@ func (a *advance) survey() {
 		if t.roams != nil {
 			a.noteRoamer(t)
 		}
+		if a.lingers(t) {
+			a.noteLingerer(t)
+		}
 		if t.Want == Commit && t.batch == nil {
 			a.unbatched++
 		}
@@ -95,6 +99,7 @@ func (a *advance) serve(t *txn) {
 	for _, r := range t.rows {
 		a.visit(r)
 	}
+	t.renewByHolders()
 	if k := t.ticket; k != nil && t.Want == Commit && k.isInterleaved() { // before it can spoil a batch
 		k.passed = true
 	}
@@ -142,9 +147,9 @@ func (a *advance) claim(t *txn) {
 		a.dropClaims(t)
 		return
 	}
-	if slices.ContainsFunc(t.Rows, func(name string) bool { owner, taken := a.claims[name]; return taken && owner != t.id }) {
+	if i := slices.IndexFunc(t.Rows, func(name string) bool { owner, taken := a.claims[name]; return taken && owner != t.id }); i >= 0 {
 		// To give up costs the key's owner its transaction, and few wait for a reader.
-		waited := a.now.Sub(t.since)
+		waited := a.now.Sub(later(t.since, a.txns[a.claims[t.Rows[i]]].renewed))
 		if t.waited = true; (t.Late || t.held != nil || t.claims != nil) && waited > latePatience || t.Reader && waited > memberPatience {
 			a.answer(t, Denied)
 		}
@@ -172,7 +177,8 @@ func (a *advance) clear(t *txn, r *row) bool {
 // isFree says whether no foreigner is known to hold a row. If that is in doubt, it has the row scouted.
 func (a *advance) isFree(r *row) bool {
 	if len(r.batches) == 0 && r.batch == nil && !r.hasGuest() && (r.state == unsure || r.state == foreign && a.now.Sub(r.seen) >= rescoutEvery) {
-		r.state, r.doubted, r.scouted, a.scouts = scouting, false, a.now, append(a.scouts, r.name)
+		r.beginLook(a.now)
+		a.scouts = append(a.scouts, r.name)
 	}
 	return r.state == free
 }
@@ -223,7 +229,7 @@ func (a *advance) awaitFree(t *txn) {
 		}
 		return (!r.contested() || r.struck.Before(t.since)) && r.holderAhead == nil && !a.clear(t, r) && len(r.batches) == 0
 	})
-	if !held {
+	if !held && !t.followsLingerer() {
 		a.answer(t, Granted)
 	} else if t.mayBlockOthers() && a.now.Sub(t.since) > latePatience {
 		a.answer(t, Denied)

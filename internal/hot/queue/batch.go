@@ -104,6 +104,9 @@ func smooth(mean, sample time.Duration) time.Duration {
 }
 
 func (a *advance) admit(t *txn) {
+	if t.Late && a.now.Sub(t.prepared) > preparedPatience {
+		a.overdue = a.now
+	}
 	if waited := a.now.Sub(t.since); waited > memberPatience || waited > latePatience && t.mayBlockOthers() && a.isBlocked(t) {
 		a.answer(t, Impatient)
 		return
@@ -151,7 +154,7 @@ func (a *advance) admitFollowers() {
 }
 
 func (a *advance) isBlocked(t *txn) bool {
-	return t.delays > 0 || slices.ContainsFunc(t.rows, func(r *row) bool { return r.state == foreign || r.heldByOthers(t) })
+	return t.delays > 0 || slices.ContainsFunc(t.rows, func(r *row) bool { return r.state == foreign && r.isLost(a.now) || r.isStuck(t, a.now) })
 }
 
 // batchFor returns the batch that a member can join now, or nil.
@@ -264,6 +267,8 @@ func (q *Queue) Done(now time.Time, b *Batch, o Outcome) {
 		if k := t.ticket; k != nil && !o.commits(t) {
 			k.turned, k.passed = false, k.passed || o.Decided
 			b.lane.draining = b.lane.draining || !o.Decided
+		} else if k != nil { // a backlog that moves is no deadlock
+			t.renew(now)
 		}
 	}
 	for _, r := range b.rows {

@@ -19,8 +19,8 @@ func (a *advance) hold(t *txn) {
 	case a.isSurplus(t):
 		a.answer(t, Impatient)
 	case !t.mayBlockOthers() || !a.stalled(t):
-		if slices.ContainsFunc(t.rows, func(r *row) bool { return r.heldLong(t, a.now) }) && (!t.mayBlockOthers() || !a.isKeptOut(t)) {
-			a.keepPlace(t, func(r *row) bool { return r.heldByOthers(t) }) // its other rows are of use meanwhile
+		if slices.ContainsFunc(t.rows, func(r *row) bool { return r.heldLong(t, a.now) || r.lingered }) && (!t.mayBlockOthers() || !a.isKeptOut(t)) {
+			a.keepPlace(t, func(r *row) bool { return r.heldByOthers(t) || r.lingered }) // its other rows are of use meanwhile
 		} else {
 			a.keepPlace(t, func(r *row) bool { return !slices.Contains(t.held, r) })
 		}

@@ -15,7 +15,7 @@
 //   - Ids are drawn in the order of tickets, and members that share a row are decided in that order. Ids that no client
 //     has seen are drawn as their batch starts, which is when it is given its place in that order.
 //   - A ticket is passed, and its transaction refused, if a later id, a holder or a foreigner gets to one of its rows
-//     first. A guest does not count. Others wait for it in order to spare it that, within bounds. So do roamers, which cannot name their rows.
+//     first. A guest does not count. Others wait for it in order to spare it that, for as long as it is renewed. Roamers, which cannot name their rows, wait briefly.
 //
 // A foreigner shows in the row's version, which the queue knows before it grants a ticket, and which each batch
 // compares under the row's lock. One that only locks the row reports to Overtaken, or shows in a Trace.
@@ -29,7 +29,7 @@ import (
 
 // The bounds of waits. None of them is needed for a right answer.
 const (
-	ticketPatience = time.Second // others wait this long for a ticket's client to commit, unless the stores are slow
+	ticketPatience = time.Second // others wait this long for a ticket that is not renewed, unless the stores are slow
 	holderPatience = 500 * time.Millisecond
 	// A wait here is no edge for a deadlock detector. So a transaction that others may be waiting for gives up.
 	latePatience    = time.Second
@@ -95,6 +95,8 @@ type Request struct {
 	Drops bool // of Claim: it gives the values up
 
 	Limit time.Duration // of Roam: after this long it is told the rows that it waits for, unless that is 0
+	// Pin, of Roam, has it wait for no client, and start with the rows of the tickets locked against it: for its Limit, and then until one is needed.
+	Pin bool
 
 	Kind  uint32        // of Hold and Approach: the same for all who run the same statement
 	Spent time.Duration // of those too: how long its client has waited for answers so far
@@ -157,7 +159,8 @@ type Answer struct {
 	Ahead    int      // of a Ticket that Counts: the most others at one of its rows that have a ticket or are to commit
 	Versions []uint32 // of Hold with a ticket: by row, the version that the store must still show
 	Lockers  []uint32 // of a Hold that is served as a guest's: by row, the last whose lock was no stranger's
-	Awaited  []string // of a Roam that is Impatient
+	Awaited  []string // of a Roam: the rows whose tickets it has not waited out
+	Traces   []Trace  // of a Roam with Pin: as in Scout, for those rows, whose locks are to be reported to Seen
 	// Quiet, of Hold, says that no member has come lately. The holder may then lock further rows while it asks for them.
 	// It must still have them granted before it commits.
 	Quiet bool
@@ -178,11 +181,14 @@ type txn struct {
 	Request
 	since     time.Time // of its request
 	rows      []*row    // of its request
+	renewed   time.Time
+	prepared  time.Time // when it first asked to commit
 	held      []*row
 	heldSince time.Time
 	sole      bool
 	shown     bool     // it has been sole, so its client may know values that it has yet to lock
 	roams     []string // tables, since heldSince
+	pinned    []string // rows of those
 	claims    []string
 	waited    bool          // for a claim
 	near      bool          // its Approach has been answered
@@ -191,6 +197,7 @@ type txn struct {
 	spent     time.Duration // before that
 	grants    uint64        // as in Queue, at that time
 	crowded   bool          // a crowd of its kind has been waiting since
+	excused   bool          // it has waited for one slow client, which is no overload
 	keptOut   time.Time     // when one client was last found to keep a row of its for long
 
 	guest
@@ -226,6 +233,7 @@ type Queue struct {
 	grants   uint64    // how many holders have had their rows
 	vacated  uint64    // the pass that follows the last holder's end
 	joined   time.Time // when a member last asked for anything
+	overdue  time.Time // when one was last found to have used up its preparedPatience
 	tempo    tempo
 	cells    int
 	actions  []Action
@@ -244,7 +252,7 @@ func New() *Queue {
 func (q *Queue) Ask(now time.Time, id ID, r Request) {
 	t := q.enter(id)
 	if r.Want != Hold || !t.near || t.held != nil {
-		t.began, t.spent, t.grants, t.crowded = now, min(r.Spent, mostSpent), q.grants, false
+		t.began, t.spent, t.grants, t.crowded, t.excused = now, min(r.Spent, mostSpent), q.grants, false, false
 	}
 	t.Request, t.since, t.rows, t.waited = r, now, nil, false
 	if t.ticket != nil {
@@ -263,6 +271,9 @@ func (q *Queue) Ask(now time.Time, id ID, r Request) {
 		q.joined = now
 	} else if len(t.rows) > 0 && t.began.Equal(now) {
 		t.before = t.rows[0].served
+	}
+	if r.Want == Commit && t.prepared.IsZero() {
+		t.prepared = now
 	}
 	if r.Want == Commit && r.Again {
 		t.cell = troubled

@@ -42,36 +42,68 @@ func (a *advance) roam(t *txn) {
 		return at.ticketAhead && !at.starting || a.hasTickets(table)
 	})
 	waited := a.now.Sub(t.since)
-	starts := !waits || waited > mostPatience || waited > latePatience && t.mayBlockOthers()
+	starts := !waits || waited > mostPatience || waited > latePatience && t.mayBlockOthers() ||
+		t.Pin && !slices.ContainsFunc(a.ticketedRows(t, a.wouldBePassed), a.isInUse)
 	for _, table := range t.Rows {
 		at := a.roamingAt(table)
 		at.roamerAhead, at.starting, at.running = true, at.starting || starts, at.running || starts
 	}
-	if starts {
-		t.roams, t.heldSince = t.Rows, a.now
-		a.answer(t, Granted)
-	} else if t.Limit > 0 && waited > t.Limit {
-		t.Want, a.actions = nothing, append(a.actions, Answer{ID: t.id, Verdict: Impatient, Awaited: a.hadSince(t)})
+	answer := Answer{ID: t.id}
+	switch {
+	case t.Pin:
+		answer.Awaited = slices.DeleteFunc(a.ticketedRows(t, a.wouldBePassed), a.isInUse)
+		for _, name := range answer.Awaited {
+			a.rows[name].beginLook(a.now)
+			answer.Traces = append(answer.Traces, a.rows[name].trace)
+		}
+		t.roams, t.heldSince, t.pinned = t.Rows, a.now, answer.Awaited
+	case starts:
+		t.roams, t.heldSince, answer.Awaited = t.Rows, a.now, a.ticketedRows(t, a.lingers)
+	case t.Limit > 0 && waited > t.Limit:
+		answer.Verdict = Impatient
+		answer.Awaited = a.ticketedRows(t, func(other *txn) bool { return a.wouldBePassed(other) && other.ticket.issued.Before(t.since) })
+	default:
+		return
 	}
+	t.Want, a.actions = nothing, append(a.actions, answer)
 }
 
-// hadSince returns the rows that other clients have believed to have locked ever since a request came.
-func (a *advance) hadSince(t *txn) (names []string) {
+// ticketedRows returns the rows of a roamer's tables that some transactions only believe to have locked.
+func (a *advance) ticketedRows(t *txn, counts func(*txn) bool) (names []string) {
 	for _, other := range a.line {
-		if a.wouldBePassed(other) && other.ticket.issued.Before(t.since) {
-			for _, r := range other.ticket.rows {
+		if !counts(other) {
+			continue
+		}
+		for _, r := range other.ticket.rows {
+			if slices.Contains(t.Rows, r.table) && (other.sole || !slices.Contains(other.held, r)) {
 				names = append(names, r.name)
 			}
 		}
 	}
-	return names
+	slices.Sort(names)
+	return slices.Compact(names)
+}
+
+// isInUse says whether the queue may be locking a row, whose traces must reach it in their order.
+func (q *Queue) isInUse(name string) bool {
+	r := q.rows[name]
+	return len(r.batches)+len(r.holders) > 0 || r.batch != nil || r.state == scouting
+}
+
+// Pins says whether the rows that were pinned for a roamer are to stay so.
+func (q *Queue) Pins(now time.Time, id ID) bool {
+	t := q.txns[id]
+	return t != nil && (now.Sub(t.heldSince) < t.Limit || !slices.ContainsFunc(t.pinned, func(name string) bool {
+		r := q.rows[name]
+		return r == nil || len(r.tickets) == 0 || r.tickets[0].Want == Commit || len(r.holders) > 0 || !q.worthWaiting(r.tickets[0], now)
+	}))
 }
 
 func (a *advance) hasTickets(table string) bool {
 	has, known := a.ticketed[table]
 	if !known {
 		has = slices.ContainsFunc(a.line, func(t *txn) bool {
-			return a.wouldBePassed(t) && slices.ContainsFunc(t.ticket.rows, func(r *row) bool { return r.table == table })
+			return a.wouldBePassed(t) && !a.lingers(t) && slices.ContainsFunc(t.ticket.rows, func(r *row) bool { return r.table == table })
 		})
 		if a.ticketed == nil {
 			a.ticketed = map[string]bool{}
@@ -81,7 +113,7 @@ func (a *advance) hasTickets(table string) bool {
 	return has
 }
 
-// wouldBePassed says whether a transaction has ids that a foreigner could spoil, and is likely to commit them soon.
+// wouldBePassed says whether a transaction has ids that a foreigner could spoil, and is likely to commit them.
 func (a *advance) wouldBePassed(t *txn) bool {
 	return t.ticket != nil && t.ticket.first != 0 && (t.batch != nil && t.ticket.holds() || a.worthWaiting(t, a.now))
 }

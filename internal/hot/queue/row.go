@@ -1,6 +1,7 @@
 package queue
 
 import (
+	"cmp"
 	"maps"
 	"slices"
 	"time"
@@ -22,6 +23,7 @@ type row struct {
 	doubted  bool      // someone may have locked it since the last Scout was sent
 	scouted  time.Time // when that was
 	occupied bool      // a foreigner held it when it was last seen
+	unseen   time.Time // since when all looks have failed
 	seen     time.Time // when state last changed, or it last changed hands
 
 	looked    time.Time // when the last look began that has found it free, a scout's or a batch's
@@ -44,6 +46,7 @@ type row struct {
 	vacated  uint64    // as in Queue
 	taken    time.Time // when a holder last found it with none
 	relayed  time.Time // when a holder last left it to another
+	renewed  time.Time // when a holder of its last was
 	slow     bool      // since one left it to a second, each holder has kept it for longer than briefHold
 
 	pioneer     *txn // the last to have drawn here
@@ -95,7 +98,9 @@ func (q *Queue) Seen(now time.Time, name string, s Sighting) {
 // Unseen reports a Scout that has failed.
 func (q *Queue) Unseen(now time.Time, name string) {
 	if r := q.rows[name]; r != nil && r.state == scouting {
+		since := cmp.Or(r.unseen, now)
 		r.foundHeld(now)
+		r.unseen = since
 	}
 }
 
@@ -154,10 +159,18 @@ func (r *row) doubt() {
 	}
 }
 
-func (r *row) foundHeld(now time.Time) { r.state, r.seen, r.occupied = foreign, now, true }
+func (r *row) beginLook(now time.Time) { r.state, r.doubted, r.scouted = scouting, false, now }
+
+func (r *row) foundHeld(now time.Time) {
+	r.state, r.seen, r.occupied, r.unseen = foreign, now, true, time.Time{}
+}
+
+// isLost says whether a foreigner holds the row, or its store has stopped answering.
+func (r *row) isLost(now time.Time) bool { return r.occupied && now.Sub(r.unseen) > ticketPatience }
 
 func (r *row) foundFree(now time.Time) {
-	if r.state, r.seen, r.occupied = free, now, false; r.doubted {
+	r.state, r.seen, r.occupied, r.unseen = free, now, false, time.Time{}
+	if r.doubted {
 		r.state = unsure
 	}
 }

@@ -26,7 +26,10 @@ type overload struct {
 // isSurplus says whether a holder is in a backlog that there is no time to clear. Left to grow, that would take up
 // all of an application's connections.
 func (a *advance) isSurplus(t *txn) bool {
-	if t.held != nil || t.Further || t.Sole || t.ticket != nil {
+	t.excused = t.excused || slices.ContainsFunc(t.rows, func(r *row) bool {
+		return r.lingered || r.heldByOthers(t) && r.renewed.Sub(r.heldSince()) > holderPatience
+	})
+	if t.held != nil || t.Further || t.Sole || t.ticket != nil || t.excused {
 		return false
 	}
 	r, waited := t.rows[0], a.now.Sub(t.began)

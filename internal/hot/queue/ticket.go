@@ -27,16 +27,16 @@ func (k *ticket) covers(r *row) bool { return slices.Contains(k.rows, r) }
 // place orders all tickets, in agreement with their ids.
 func (k *ticket) place() uint64 { return max(k.number, k.first) }
 
-// worthWaiting says whether a transaction's ticket is likely to have its turn soon. One that waits for a row which is
-// held for long is not, or that row would stop all others.
+// worthWaiting says whether a transaction's ticket is likely to have its turn. One that waits for a foreigner is not, nor
+// one that may be in a deadlock.
 func (q *Queue) worthWaiting(t *txn, now time.Time) bool {
 	stuck := t.Want != nothing && now.Sub(t.since) > agedAfter &&
-		slices.ContainsFunc(t.rows, func(r *row) bool { return r.occupied || r.heldLong(t, now) })
+		slices.ContainsFunc(t.rows, func(r *row) bool { return r.isLost(now) || r.isStuck(t, now) })
 	patience := q.tempo.patience(now)
 	if t.Want == Draw || t.Want == Commit && t.delays == 0 && !t.stranded { // its client has done its part
 		patience = mostPatience
 	}
-	return t.ticket.holds() && now.Sub(t.ticket.issued) < patience && !stuck
+	return t.ticket.holds() && now.Sub(later(t.ticket.issued, t.renewed)) < patience && !stuck
 }
 
 // inForce says whether those who come after a transaction's ticket should stay out of a batch for now.
@@ -49,6 +49,9 @@ func (a *advance) issue(t *txn) {
 	if waited := a.now.Sub(t.since); t.mayBlockOthers() && waited > latePatience && slices.ContainsFunc(t.rows, isKept) ||
 		(k != nil || t.mayBlockOthers()) && waited > memberPatience {
 		a.answer(t, Denied)
+		return
+	}
+	if t.followsLingerer() && !t.Counts { // it waits with no ticket, and so holds up nobody
 		return
 	}
 	for _, r := range t.rows {

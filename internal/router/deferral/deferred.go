@@ -1,7 +1,6 @@
 package deferral
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"slices"
@@ -139,7 +138,7 @@ func (d *Deferral) CommitDeferred(voters []*txn.Participant) (err error) {
 		}
 		// A transaction that has nothing else can wait on, or go to the next coordinator.
 		again := lost && sqlstate.Of(err) == sqlstate.Retry && !d.ticket.taken && d.Tx.PauseSince(start) ||
-			err != nil && reply.Verdict == queue.Impatient && !slices.ContainsFunc(stores, func(at *store.Store) bool { return !at.Last().Valid() })
+			err != nil && reply.Verdict == queue.Impatient && !slices.ContainsFunc(stores, isDown)
 		if !again || len(voters) > 0 || d.Tx.RequireNotEvicted() != nil {
 			break
 		}
@@ -156,14 +155,19 @@ func (d *Deferral) CommitDeferred(voters []*txn.Participant) (err error) {
 	return d.takeOutcomes(reply.Outcomes)
 }
 
+func isDown(at *store.Store) bool { return !at.Last().Valid() }
+
+// preparedLimit is well within the life of a transaction's id.
+const preparedLimit = 45 * time.Second
+
 // awaitPlace asks for a commit. The queue soon turns away one that has locks, since its wait is no edge for a deadlock detector.
 // But there is no deadlock while nobody waits for those locks, so it asks again.
 func (d *Deferral) awaitPlace(voters []*txn.Participant, stores []*store.Store, r *batch.Request, specs []*batch.Interned) (batch.Reply, error) {
-	limit := cmp.Or(min(d.Env.Timeouts.Lock, store.HoldLimit), store.HoldLimit)
+	limit := state.Soonest(d.Env.Timeouts.Lock, preparedLimit)
 	for start := time.Now(); ; r.Again = true {
 		reply, err := d.askQueue(stores, r, specs...)
 		if err != nil || reply.Verdict != queue.Impatient || len(voters) == 0 || r.Reader || time.Since(start) > limit ||
-			d.Tx.RequireNotEvicted() != nil || slices.ContainsFunc(voters, d.mayBlockOthers) {
+			time.Since(start) > store.HoldLimit && slices.ContainsFunc(stores, isDown) || d.Tx.RequireNotEvicted() != nil || slices.ContainsFunc(voters, d.mayBlockOthers) {
 			return reply, err
 		}
 	}

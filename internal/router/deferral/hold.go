@@ -153,6 +153,7 @@ func (d *Deferral) question(t *batch.Txn, stores []*store.Store, r *batch.Reques
 		if err == nil && reply.Verdict == queue.Withdrawn && ctx.Err() != nil {
 			err = context.Cause(ctx)
 		}
+		d.hot.queue.KeepRenewing(t, r.Want, indexes, d.Tx.Activity())
 		return reply, err
 	}
 }

@@ -89,7 +89,8 @@ func (d *Deferral) enterUnqueued(table *catalog.Relation) bool {
 	return leave != nil
 }
 
-// roam waits until the queue has no tickets in these tables. That only spares those a failure, so the statement goes on if it cannot.
+// roam waits until the queue has no tickets in these tables, but for slow ones whose rows the statement is not known to lock.
+// That only spares those a failure, so the statement goes on if it cannot.
 func (d *Deferral) roam(statement *state.Request, tables []*catalog.Relation) error {
 	if len(tables) == 0 {
 		return nil
@@ -106,12 +107,28 @@ func (d *Deferral) roam(statement *state.Request, tables []*catalog.Relation) er
 	if limit := d.Env.Timeouts.Lock; limit > 0 {
 		r.Limit = max(limit, minLockTimeout)
 	}
-	reply, err := d.question(&d.unqueued.roaming, stores, r)()
-	if r.Limit = 0; err == nil && reply.Verdict == queue.Impatient {
-		if d.takesAny(statement, reply.Awaited) {
-			return errLockTimeout
+	ask := func() (batch.Reply, error) { return d.question(&d.unqueued.roaming, stores, r)() }
+	reply, err := ask()
+	late := reply.Verdict == queue.Impatient
+	taken, known := d.takenOf(statement, tables, reply.Awaited)
+	switch {
+	case err != nil:
+	case taken != nil && late:
+		return errLockTimeout
+	case taken != nil && !d.ticket.taken && !d.hasBeenGranted(taken): // it waits for those rows alone
+		d.unqueued.roaming.End()
+		if _, err := d.hold(stores, taken); err != nil {
+			return err
 		}
-		_, err = d.question(&d.unqueued.roaming, stores, r)()
+		return d.roam(statement, tables)
+	case !known && r.Limit > 0:
+		if r.Pin, r.Limit = true, 2*r.Limit; !late {
+			r.Limit = 0
+		}
+		_, err = ask()
+	case late:
+		r.Limit = 0
+		_, err = ask()
 	}
 	if err != nil {
 		return d.Tx.Interruption()
@@ -119,21 +136,32 @@ func (d *Deferral) roam(statement *state.Request, tables []*catalog.Relation) er
 	return nil
 }
 
-// takesAny says whether a statement is known to lock one of these rows.
-func (d *Deferral) takesAny(r *state.Request, rows []string) bool {
+// takenOf returns those of some rows that a statement is known to lock, and whether it is known to lock no others of them.
+func (d *Deferral) takenOf(r *state.Request, tables []*catalog.Relation, rows []string) (taken []string, known bool) {
+	if rows == nil {
+		return nil, true
+	}
 	table, sql := shape.Range(r.Query.SQL, r.Plan, d.Tx.View.Catalog)
-	if table == nil || rows == nil || d.Tx.View.Place(table.Group).Store == nil {
-		return false
+	if table == nil || d.Tx.View.Place(table.Group).Store == nil {
+		return nil, false
 	}
 	at := d.Tx.View.Place(table.Group).Store
 	told, err := d.describeElsewhere(at, r.Query.SQL, r.Query.ParamOIDs)
 	if err != nil {
-		return false
+		return nil, false
 	}
 	p := d.ride(at, wire.Query{
 		SQL: sql, Once: true, Params: r.Query.Params, ParamFormats: r.Query.ParamFormats, ParamOIDs: told.paramOIDs, ResultFormats: []int16{pgtype.BinaryFormatCode},
 	})
-	return p.err == nil && slices.ContainsFunc(p.results[0].Rows, func(key [][]byte) bool { return slices.Contains(rows, shape.RowName(at.Name, table.Qualified, key)) })
+	if p.err != nil {
+		return nil, false
+	}
+	for _, key := range p.results[0].Rows {
+		if name := shape.RowName(at.Name, table.Qualified, key); slices.Contains(rows, name) {
+			taken = with(taken, name)
+		}
+	}
+	return taken, len(tables) == 1 && tables[0] == table
 }
 
 // queuedTables returns those of a statement's lockable tables for which it must ask the queue.

@@ -1,5 +1,4 @@
 #!/usr/bin/python3
-# Expected to fail.
 """An update whose rows a WITH picks gets its lock_timeout while an order that has been shown an id has one of those."""
 from typing import Any
 
