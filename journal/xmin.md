@@ -24,7 +24,9 @@ That replaced a search of each statement's text and parameters for the id.
 An id can also reach a client through a column. A moved table that has such a column gives no `xmin`. If its triggers store ids elsewhere, as an audit's do, it is the read of that other table that
 claims it, so that optimistic locking goes on beside an audit which nobody reads through a router.
 
-Tables that an earlier release batched have no claim, and nothing in their rows shows it.
+Tables that a release before 0.4.0 batched have no claim (N18), and none can be worked out. A batch stored its rows by `COPY` in one transaction, so its pages are those that a client's own `COPY` leaves,
+and its decisions were dropped a minute later. Two stores with the same bytes could thus need different answers. All that is left is to refuse `xmin` of every table in every upgraded store, which would stop
+each application that uses a row's version. PostgreSQL's own upgrades by a dump or by logical replication also leave old rows with a shared `xmin`, as a flip does.
 
 ## A name that dynamic SQL reads or computes
 

@@ -116,7 +116,7 @@ func (x *Executor) confirmError(s *scans, err error) error {
 	if s.of == nil || !sqlstate.IsRefusal(err) || slices.Contains([]string{"0A", "23", "42"}, sqlstate.Of(err)[:2]) {
 		return err
 	}
-	cat, texts := x.Tx.View.Catalog, analyze.Strings(s.of.Query.SQL)
+	cat, texts := x.Tx.View.Catalog, append(analyze.Strings(s.of.Query.SQL), x.rowsNamingXmin(s.of)...)
 	for _, name := range s.of.Stored {
 		for _, f := range cat.FunctionsNamed(name) {
 			texts = append(texts, analyze.Strings(f.Source)...)

@@ -1,5 +1,4 @@
 #!/usr/bin/python3
-# Expected to fail.
 """A query of xmin that comes whole from a row, with its table's name, gives one PostgreSQL's answer or is refused. That holds too where no count of scans can follow it."""
 from crowd import SELL, STOCK, commit_together, run
 from rig import cluster, connect, verdict
