@@ -26,7 +26,10 @@ func (m *move) checkForeignKeys(ctx context.Context) error {
 			continue
 		}
 		var obstacle string
-		if err := db.QueryRow(ctx, `SELECT coalesce(cleave.key_obstacle($1), '')`, k.OID).Scan(&obstacle); err != nil {
+		var lends bool
+		if err := db.QueryRow(ctx, `SELECT coalesce(cleave.key_obstacle(oid), ''),
+				cleave.lends_actor(confrelid, false) OR cleave.lends_actor(conrelid, confdeltype NOT IN ('a', 'r') OR confupdtype NOT IN ('a', 'r'))
+			FROM (SELECT $1::oid AS oid) k LEFT JOIN pg_constraint USING (oid)`, k.OID).Scan(&obstacle, &lends); err != nil {
 			return err
 		}
 		f := Finding{Verdict: Costs, Kind: "foreign key", Subject: fmt.Sprintf("%s, from %s to %s", k.Name, k.Child, k.Parent)}
@@ -34,6 +37,9 @@ func (m *move) checkForeignKeys(ctx context.Context) error {
 		case obstacle != "":
 			f.Verdict, f.Detail = BlocksMove, "Routers cannot enforce it, because "+obstacle+"."
 			f.Action = "Give both columns one built-in type, or put both tables in one group."
+		case lends:
+			f.Verdict, f.Detail = BlocksMove, "One of its tables has FORCE ROW LEVEL SECURITY, and code that would pass the policies of other owners' tables when routers enforce it."
+			f.Action = "Make the functions in its indexes, checks and statistics SECURITY DEFINER and give the key no action, or put both tables in one group."
 		case m.storeOf(k.Child) == m.storeOf(k.Parent):
 			f.Verdict, f.Detail = Kept, "Both tables will be in store "+m.target.Name+", and PostgreSQL enforces it again after `cleave finish`."
 		default:

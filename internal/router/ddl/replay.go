@@ -97,7 +97,7 @@ func (d *Runner) followNested(p *txn.Participant, r *state.Request, keys *foreig
 
 func (d *Runner) takeHidden(p *txn.Participant) (commands []hiddenDDL, _ error) {
 	results, err := d.Tx.Exec(p, wire.Text(`SELECT * FROM cleave.take_hidden_ddl($1)`, d.Token()), wire.Query{SQL: `
-		SELECT FROM pg_catalog.pg_event_trigger WHERE evtenabled <> 'D' AND NOT pg_catalog.starts_with(evtname, 'cleave_')`})
+		SELECT FROM pg_catalog.pg_event_trigger WHERE evtenabled <> 'D' AND evtevent <> 'login' AND NOT pg_catalog.starts_with(evtname, 'cleave_')`})
 	if err != nil {
 		return nil, err
 	}

@@ -23,12 +23,13 @@ import (
 // admissions are the first store's verdicts on logins.
 type admissions struct {
 	visits   combine.Queue[*visit]
-	admitted sync.Map // the OIDs of the roles that it last let in
+	admitted sync.Map // the hostRules of the roles that it last let in, by their OIDs
 }
 
 // visit is one login's connection to the first store.
 type visit struct {
 	login auth.Login
+	rules []hostRule
 	err   error
 }
 
@@ -50,8 +51,9 @@ func (s *session) admit(role account) (settings map[string]string, err error) {
 // verdict stands.
 func (s *session) passRules(role account) error {
 	first := s.Stores.First()
-	_, known := s.admissions.admitted.Load(role.id)
-	return s.Tx.WithRetries(func() error {
+	last, known := s.admissions.admitted.Load(role.id)
+	rules, _ := last.([]hostRule)
+	err := s.Tx.WithRetries(func() error {
 		if known && !first.Last().Valid() && !first.Resting() {
 			return nil
 		}
@@ -62,7 +64,8 @@ func (s *session) passRules(role account) error {
 		s.admissions.visits.Do(mine, s.visitOnce)
 		switch e, answered := errors.AsType[*pgconn.PgError](mine.err); {
 		case mine.err == nil, answered && e.Code == sqlstate.TooManyConnections && slices.Contains(limitsAfterRules, e.Routine):
-			s.admissions.admitted.Store(role.id, nil)
+			rules = mine.rules
+			s.admissions.admitted.Store(role.id, rules)
 			return nil
 		case answered && e.Code != sqlstate.TooManyConnections && !strings.HasPrefix(e.Code, "57"):
 			s.admissions.admitted.Delete(role.id)
@@ -72,18 +75,26 @@ func (s *session) passRules(role account) error {
 		}
 		return &wire.LostError{Cause: mine.err.Error()}
 	})
+	if err != nil {
+		return err
+	}
+	return s.judgeAddress(rules)
 }
 
 // limitsAfterRules are where PostgreSQL counts the connections of a client that it has authenticated. Pooled ones may fill them.
 var limitsAfterRules = []string{"InitializeSessionUserId", "CheckMyDatabase", "InitPostgres"}
 
 func (s *session) visitOnce(all []*visit) {
-	verdicts := map[string]error{}
+	verdicts := map[string]*visit{}
 	for _, v := range all {
-		if _, asked := verdicts[v.login.User]; !asked {
-			verdicts[v.login.User] = s.visitFirst(v.login, func(context.Context, *wire.Conn) error { return nil })
+		if first := verdicts[v.login.User]; first != nil {
+			v.rules, v.err = first.rules, first.err
+			continue
 		}
-		v.err = verdicts[v.login.User]
+		verdicts[v.login.User] = v
+		if v.rules, v.err = s.readHostRules(v.login.User); v.err == nil {
+			v.err = s.visitFirst(v.login, func(context.Context, *wire.Conn) error { return nil })
+		}
 	}
 }
 

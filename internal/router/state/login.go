@@ -2,6 +2,7 @@ package state
 
 import (
 	"context"
+	"crypto/rand"
 
 	"github.com/jackc/pgx/v5"
 
@@ -22,30 +23,48 @@ func ErrCountsLogins(trigger string) error {
 	return e
 }
 
-// refuseCountedLogin comes before a pooled connection is opened. No event trigger sees another being made, so it asks each time.
-func (r *Shared) refuseCountedLogin(ctx context.Context, at *store.Primary) error {
+// vetLogin has a pooled connection opened. No event trigger sees another being made, so it asks each time.
+func (r *Shared) vetLogin(ctx context.Context, at *store.Primary, logIn func(pass string) error) error {
 	if at.Store.Index != 0 || at.Store.Last().State.Release < loginTriggersSince {
-		return nil
+		return logIn("")
 	}
-	name, err := r.countingTrigger(ctx, at)
+	rows, _ := at.Pool.Query(ctx, analyze.LoginTriggersSQL)
+	triggers, err := pgx.CollectRows(rows, pgx.RowToStructByPos[loginTrigger])
+	if err != nil {
+		return &wire.LostError{Cause: err.Error()}
+	} else if len(triggers) == 0 {
+		return logIn("")
+	}
+	name, err := r.countingTrigger(ctx, at, triggers)
 	switch {
 	case err != nil:
 		return &wire.LostError{Cause: err.Error()}
 	case name != "":
 		return ErrCountsLogins(name)
 	}
-	return nil
+	return withPass(ctx, at, logIn)
 }
 
-func (r *Shared) countingTrigger(ctx context.Context, at *store.Primary) (name string, _ error) {
-	rows, _ := at.Pool.Query(ctx, analyze.LoginTriggersSQL)
-	triggers, err := pgx.CollectRows(rows, pgx.RowToStructByPos[struct {
-		Name     string
-		Function uint32
-	}])
-	if err != nil || len(triggers) == 0 {
-		return "", err
+// withPass satisfies cleave.check_pass. The pass is void by the time that a client could read it.
+func withPass(ctx context.Context, at *store.Primary, logIn func(pass string) error) error {
+	tx, err := at.Pool.Begin(ctx)
+	if err != nil {
+		return &wire.LostError{Cause: err.Error()}
 	}
+	defer func() { _ = tx.Rollback(ctx) }() // or else its connection is closed
+	pass := rand.Text()
+	if _, err := tx.Exec(ctx, `SELECT pg_advisory_xact_lock_shared(cleave.pass_key($1))`, pass); err != nil {
+		return &wire.LostError{Cause: err.Error()}
+	}
+	return logIn(pass)
+}
+
+type loginTrigger struct {
+	Name     string
+	Function uint32
+}
+
+func (r *Shared) countingTrigger(ctx context.Context, at *store.Primary, triggers []loginTrigger) (name string, _ error) {
 	if _, err := at.Store.Refresh(ctx); err != nil { // its function may be new
 		return "", err
 	}

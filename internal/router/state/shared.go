@@ -56,6 +56,6 @@ func NewShared(life context.Context, c *config.Cluster, name string) (*Shared, e
 func (r *Shared) NewPools() *pool.Pools {
 	pools := pool.New(r.Life, pool.Size(r.Cluster), xact.Enlist(r.Stores.RouterID()), r.Token)
 	pools.ShareWith(len(r.Cluster.Routers))
-	pools.Vet = r.refuseCountedLogin
+	pools.Vet = r.vetLogin
 	return pools
 }

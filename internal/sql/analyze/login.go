@@ -9,9 +9,9 @@ import (
 
 // A login trigger fires for each pooled connection too, and only a superuser could open one without it.
 
-// LoginTriggersSQL lists the first store's login triggers: a name and a function's OID.
+// LoginTriggersSQL lists the application's login triggers in the first store: a name and a function's OID.
 const LoginTriggersSQL = `SELECT evtname, evtfoid FROM pg_catalog.pg_event_trigger
-	WHERE evtevent OPERATOR(pg_catalog.=) 'login' AND evtenabled OPERATOR(pg_catalog.=) ANY ('{O,A}')`
+	WHERE evtevent OPERATOR(pg_catalog.=) 'login' AND evtenabled OPERATOR(pg_catalog.=) ANY ('{O,A}') AND evtname OPERATOR(pg_catalog.<>) '!cleave_login'`
 
 // Pooled is a setting that only a router's pooled connections are started with.
 const Pooled = "cleave.pooled"

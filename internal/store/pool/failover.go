@@ -59,18 +59,25 @@ func (p *pool) takeSpare(suits func(*spare) bool) *spare {
 func (ps *Pools) logIn(at *store.Primary, login auth.Login, defaults string, start map[string]string) (*spare, error) {
 	ctx, cancel := context.WithTimeout(context.Background(), dialTimeout)
 	defer cancel()
-	if ps.Vet != nil {
-		if err := ps.Vet(ctx, at); err != nil {
-			return nil, err
+	var conn *wire.Conn
+	dial := func(pass string) (err error) {
+		options := map[string]string{"cleave.pooled": "on"} // for login triggers
+		if maps.Copy(options, start); pass != "" {
+			options["cleave.pass"] = pass
 		}
-	}
-	options := map[string]string{"cleave.pooled": "on"} // for login triggers
-	maps.Copy(options, start)
-	conn, err := wire.DialWith(ctx, &at.ConnConfig().Config, login, options)
-	if err != nil {
-		if code := sqlstate.Of(err); code == "" || code == sqlstate.CannotConnectNow || code == sqlstate.TooManyConnections { // starting up, or full
+		conn, err = wire.DialWith(ctx, &at.ConnConfig().Config, login, options)
+		if code := sqlstate.Of(err); err != nil && (code == "" || code == sqlstate.CannotConnectNow || code == sqlstate.TooManyConnections) { // starting up, or full
 			err = &wire.LostError{Cause: err.Error()}
 		}
+		return err
+	}
+	var err error
+	if ps.Vet != nil {
+		err = ps.Vet(ctx, at, dial)
+	} else {
+		err = dial("")
+	}
+	if err != nil {
 		return nil, err
 	}
 	warmOnStandby(ctx, conn)

@@ -76,8 +76,8 @@ type Conn struct {
 
 // Pools holds one pool for each user and store.
 type Pools struct {
-	// Vet may forbid a login. It is set before the first.
-	Vet func(context.Context, *store.Primary) error
+	// Vet may forbid a login, or have it show a pass. It is set before the first.
+	Vet func(_ context.Context, _ *store.Primary, logIn func(pass string) error) error
 
 	size     int
 	routers  int

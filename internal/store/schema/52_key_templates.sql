@@ -198,7 +198,7 @@ LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp SET row_
 #variable_conflict use_column
 DECLARE
     unused text := cleave.require_token($1); -- PERFORM would start the executor
-BEGIN
+BEGIN{parent_guard}
     IF shared THEN -- no deadlock detector knows who waits for this connection
         unused := set_config('lock_timeout', '100ms', true);
     END IF;
@@ -223,7 +223,7 @@ END $body$;
 -- Locks the parents of these children's keys as PostgreSQL would, and returns the keys that have none.
 CREATE FUNCTION cleave.key_{id}_pin(text, text[]) RETURNS SETOF text
 LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp SET row_security = off SET plan_cache_mode = force_generic_plan AS $body$
-BEGIN
+BEGIN{parent_guard}
     PERFORM cleave.require_token($1);
     RETURN QUERY SELECT k.key FROM cleave.key_{id}_children($2) k
     WHERE NOT EXISTS (SELECT FROM {parent_rows} p WHERE {parent_matches} FOR KEY SHARE);
@@ -232,7 +232,7 @@ END $body$;
 -- Returns the parents' keys that no row has now.
 CREATE FUNCTION cleave.key_{id}_gone(text, text[]) RETURNS SETOF text
 LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp SET row_security = off AS $body$
-BEGIN
+BEGIN{parent_guard}
     PERFORM cleave.require_token($1);
     RETURN QUERY SELECT k.key FROM cleave.key_{id}_parents($2) k
     WHERE NOT EXISTS (SELECT FROM {parent_rows} p WHERE {same_parent} FOR KEY SHARE);
@@ -242,7 +242,7 @@ END $body$;
 -- the transaction's own rows count, since a key that is NOT VALID may have older orphans.
 CREATE FUNCTION cleave.key_{id}_written(text, text[], boolean DEFAULT false) RETURNS TABLE (key text, relation oid)
 LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp SET row_security = off AS $body$
-BEGIN
+BEGIN{child_guard}
     PERFORM cleave.require_token($1);
     RETURN QUERY SELECT k.key, c.tableoid FROM cleave.key_{id}_children(array_remove($2, '')) k,
         LATERAL (SELECT c.tableoid FROM {child_rows} c WHERE {same_child} AND (NOT $3 OR cleave.is_recent(c.xmin)) LIMIT 1) c LIMIT 1;
@@ -255,7 +255,7 @@ END $body$;
 -- Returns every key that a child has, for validation.
 CREATE FUNCTION cleave.key_{id}_in_use(text) RETURNS SETOF text
 LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp SET row_security = off {settings} AS $body$
-BEGIN
+BEGIN{child_guard}
     PERFORM cleave.require_token($1);
     RETURN QUERY SELECT DISTINCT CASE num_nulls({child_columns}) WHEN 0 THEN {stored_token} ELSE '' END FROM {child_rows} c
     WHERE num_nulls({child_columns}) = 0 OR {match_full} AND num_nulls({child_columns}) < {width};
@@ -284,7 +284,7 @@ DECLARE
     lockers text[];
     own     text[];
     keys    text[];
-BEGIN
+BEGIN{parent_guard}
     PERFORM cleave.require_token($1);
     IF $2 IS NULL AND NOT $3 AND NOT cleave.has_locked_rows({parent_name}) THEN
         RETURN;
@@ -348,7 +348,7 @@ LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp SET row_
 #variable_conflict use_variable
 DECLARE
     cleave_seen record;
-BEGIN
+BEGIN{child_guard}
     PERFORM cleave.require_token($1);
     IF current_setting('transaction_isolation') <> 'repeatable read' THEN
         RETURN QUERY SELECT k.key FROM cleave.key_{id}_parents($2) k
@@ -372,7 +372,7 @@ END $body$;
 -- row that is not certainly the former, and whether it is certainly the latter.
 CREATE FUNCTION cleave.key_{id}_unseen(text, text[], xid, xid) RETURNS TABLE (key text, certain boolean)
 LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp SET row_security = off SET lock_timeout = '1s' AS $body$
-BEGIN
+BEGIN{child_guard}
     PERFORM cleave.require_token($1);
     RETURN QUERY SELECT k.key, c.xmax = '0' FROM cleave.key_{id}_parents($2) k JOIN {child_rows} c ON {child_matches}
     WHERE age(c.xmin) BETWEEN age(pg_snapshot_xmax(pg_current_snapshot())::xid) AND age($4) -- a frozen row's can seem later still
@@ -383,7 +383,7 @@ END $body$;
 -- the table has not changed hands.
 CREATE FUNCTION cleave.key_{id}_act(text[], text[]) RETURNS void LANGUAGE plpgsql SECURITY DEFINER AS $body$
 #variable_conflict use_column
-BEGIN
+BEGIN{action_guard}
     IF current_user OPERATOR(pg_catalog.<>) {actor} OR pg_catalog.row_security_active({child_name}::pg_catalog.regclass) THEN
         RAISE object_not_in_prerequisite_state USING
             MESSAGE = 'cleave.key_{id}_act no longer runs as the owner of its table, free of row security',

@@ -126,7 +126,10 @@ LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp SET client_min_messages =
 DECLARE
     k     pg_constraint := cleave.key_of(s);
     actor regrole := cleave.key_actor(s.child);
-    parts jsonb := cleave.key_parts(s, k) || jsonb_build_object('actor', quote_literal(pg_get_userbyid(actor)));
+    parts jsonb := cleave.key_parts(s, k) || jsonb_build_object('actor', quote_literal(pg_get_userbyid(actor))) || (
+        SELECT jsonb_object_agg(part, CASE WHEN relforcerowsecurity THEN format(' PERFORM cleave.keep_actor(%L, %L);', oid::regclass, writing) ELSE '' END)
+        FROM (VALUES ('parent_guard', k.confrelid, false), ('child_guard', k.conrelid, false), ('action_guard', k.conrelid, true)) g (part, oid, writing)
+            JOIN pg_class USING (oid));
     job   text;
 BEGIN
     IF cleave.key_obstacle(k.oid) IS NOT NULL OR strpos(parts::text, '$body$') > 0 THEN

@@ -49,10 +49,11 @@ END $$;
 REVOKE ALL ON FUNCTION cleave.provide_readers FROM PUBLIC;
 
 -- Whose rights a scan of a table has. Planning it runs the functions in the table's indexes, checks and statistics, and no earlier look
--- could rule those out: CREATE STATISTICS waits for no reader, and an old snapshot does not show it. Null if that role has no scanner or no access.
+-- could rule those out: CREATE STATISTICS waits for no reader, and an old snapshot does not show it. Null if that role has no scanner, no access or too much.
 CREATE FUNCTION cleave.scanner_of(rel oid) RETURNS regproc LANGUAGE sql STABLE SET search_path = pg_catalog, pg_temp AS $$
     SELECT to_regproc('cleave.scan_as_' || md5(cleave.unbound_owner(rel))) FROM pg_class
     WHERE oid = rel AND has_table_privilege(relowner, rel, 'SELECT') AND has_schema_privilege(relowner, relnamespace, 'USAGE')
+        AND NOT cleave.lends_actor(rel, false)
 $$;
 
 -- Runs a query of one table under the caller's snapshot.
@@ -62,6 +63,7 @@ DECLARE
     scanner regproc := cleave.scanner_of(rel);
 BEGIN
     IF scanner IS NULL THEN
+        PERFORM cleave.keep_actor(rel, false);
         RAISE feature_not_supported USING MESSAGE = format('a write that reads other stores cannot check table %s as its owner', rel),
             HINT = 'Grant the owner SELECT on it and USAGE on its schema, or use REPEATABLE READ.';
     END IF;

@@ -66,6 +66,12 @@ BEGIN
     ALTER EVENT TRIGGER cleave_role ENABLE ALWAYS;
     CREATE EVENT TRIGGER cleave_rows ON ddl_command_start WHEN TAG IN ('ALTER TABLE', 'CREATE INDEX') EXECUTE FUNCTION cleave.before_row_check();
     ALTER EVENT TRIGGER cleave_rows ENABLE ALWAYS;
+    CREATE EVENT TRIGGER cleave_unbound ON ddl_command_end WHEN TAG IN ('CREATE INDEX', 'CREATE STATISTICS', 'CREATE TABLE', 'ALTER TABLE',
+        'CREATE SCHEMA', 'CREATE FUNCTION', 'ALTER FUNCTION', 'ALTER ROUTINE') EXECUTE FUNCTION cleave.keep_actors();
+    ALTER EVENT TRIGGER cleave_unbound ENABLE ALWAYS;
+    CREATE EVENT TRIGGER cleave_watch_logins ON ddl_command_end WHEN TAG IN ('CREATE FUNCTION') EXECUTE FUNCTION cleave.follow_login_code();
+    ALTER EVENT TRIGGER cleave_watch_logins ENABLE ALWAYS;
+    PERFORM cleave.check_passes(ARRAY(SELECT oid FROM pg_proc));
     CREATE EVENT TRIGGER cleave_unopen ON ddl_command_end EXECUTE FUNCTION cleave.forget_after_ddl();
     ALTER EVENT TRIGGER cleave_unopen ENABLE ALWAYS;
     UPDATE cleave.catalog SET version = version + 1 WHERE polled IS NOT NULL; -- for DDL since the last poll
