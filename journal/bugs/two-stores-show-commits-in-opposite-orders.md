@@ -3,9 +3,13 @@
 - **Found by:** an outside test that kept a record, run by a model.
 - **Showed as:** one read has cross-store commit A without B, and another B without A.
 - **Cause:** the barrier waits only for what was decided before the read, and each store finishes unrelated commits in any order.
-- **Fix:** none yet. `models/order.pml` shows the fault.
-  - *Tried:* each cross-store commit holds one lock in each of its stores until it shows there, which gives one order. The script then passed, with 79,919 snapshots. But a commit in doubt keeps its lock, so with one store down
-    the healthy stores' commits waited without bound: `record/outage-stops-work-in-other-stores.py` hung. That is worse than the bug.
-  - *Modelled, and not built:* a read counts only if no participant that its snapshot missed is decided afterwards. That holds, but not with a listing from before the snapshot, which is what routers have.
-    Beside steady commits such a read never counts, so it must fall back to a cut, which closes the gates for each read of several rows of a crossed table.
-- **Test:** `test/finds/record/two-stores-show-commits-in-opposite-orders.py`.
+- **Fix:** a snapshot counts only if no participant that it missed is decided afterwards. PostgreSQL takes a query's snapshot at `Bind`, so the router lists the prepared participants on both sides of that, and binds again if need be.
+  A count of finishes tells of one that came and went in between. After two tries it binds on a cut. Cursors, standby reads, the open fetch of a small join and `SERIALIZABLE` snapshots go the same way. `models/order.pml` fails without either listing or the count.
+- **Still open:** the snapshots of writes, locking reads, `COPY`, volatile functions and `DEFERRABLE` transactions, which cannot be taken again: `writes-and-functions-see-commits-in-opposite-orders.py`.
+- **Test:** `test/finds/record/two-stores-show-commits-in-opposite-orders.py`, `every-query-shows-commits-in-one-order.py`, and `TestReadShowsNoCommitWithoutAnEarlierOne`, which forces the race.
+- **Cost:** a quick read has one more query in its flight, any other up to two more round trips, and such reads no longer share a pipeline. Beside steady commits they take cuts, which hold the writers up.
+- **What failed:**
+  - Each cross-store commit held one lock in each of its stores until it showed there. The script passed, but a commit in doubt keeps its lock, so with one store down the others' commits waited without bound.
+  - Tickets in place of those locks would order every kind of reader. But a decider's commits would then wait for its standbys one at a time. That was weighed on paper.
+  - So was accepting two equal answers around a barrier, which would spare most cuts. Commits that undo each other defeat it.
+  - The first build compared a listing with an empty one, so every slow read took a cut. Its answers were right, and only a test with a held gate noticed.

@@ -172,6 +172,12 @@ func (b *Barrier) Missed(ctx context.Context, s *store.Store, prepared []xact.GI
 	}), nil
 }
 
+// Lags says whether a snapshot that was taken between two listings may lack a commit of the tables that was decided by then.
+func (b *Barrier) Lags(ctx context.Context, s *store.Store, before, after xact.Listing, tables []string) (bool, error) {
+	missed, err := b.Missed(ctx, s, slices.Concat(before.Prepared, after.Prepared), tables)
+	return err == nil && (missed || !before.Adjoins(after)), err
+}
+
 // await gives up with errDown once either channel is closed.
 func await[Job any](ctx context.Context, r *combine.Round[Job], down, alsoDown <-chan struct{}) error {
 	select {
@@ -198,15 +204,19 @@ func paceFor(prepared int) combine.Pace {
 
 func (b *Barrier) list(s *store.Store, l *listing) (combine.Pace, error) {
 	roundsTotal.WithLabelValues(s.Name).Inc()
-	var prepared []xact.GID
-	err := b.ask(s, func(ctx context.Context, g *store.Grant) (err error) {
-		prepared, err = xact.Prepared(ctx, g.Pool)
-		return err
-	})
+	prepared, err := b.prepared(s)
 	if err != nil {
 		return combine.Pace{}, err
 	}
 	return paceFor(len(prepared)), b.startDrains(s, l, prepared)
+}
+
+func (b *Barrier) prepared(s *store.Store) (found []xact.GID, err error) {
+	err = b.ask(s, func(ctx context.Context, g *store.Grant) (err error) {
+		found, err = xact.Prepared(ctx, g.Pool)
+		return err
+	})
+	return found, err
 }
 
 func (b *Barrier) startDrains(s *store.Store, l *listing, prepared []xact.GID) error {
@@ -249,10 +259,17 @@ func (b *Barrier) drain(s, decider *store.Store, job participants) error {
 	if err != nil {
 		return err
 	}
+	forgettable := func(participant xact.GID) bool { return participant.MayBeForgotten(decider.Last().State) }
+	var remaining []xact.GID // a decision is kept for as long as a participant is prepared
+	if slices.ContainsFunc(prepared, forgettable) {
+		if remaining, err = b.prepared(s); err != nil {
+			return err
+		}
+	}
 	var committed []xact.GID
 	var locks []int64
 	for i, participant := range prepared {
-		job[participant] = outcomes[i] == xact.Committed || participant.MayBeForgotten(decider.Last().State)
+		job[participant] = outcomes[i] == xact.Committed || forgettable(participant) && !slices.Contains(remaining, participant)
 		if outcomes[i] == xact.Committed {
 			committed, locks = append(committed, participant), append(locks, participant.Serial)
 		}

@@ -65,6 +65,7 @@ type Cutter struct {
 type reader struct {
 	tables  []xact.Table
 	limit   time.Duration
+	patient bool
 	brake   bool          // procedures have spoilt an earlier try
 	frozen  chan struct{} // closed when it may take its snapshots
 	taken   chan struct{} // closed when it has, or has left
@@ -86,17 +87,22 @@ func New(stores *store.Set, b *barrier.Barrier) *Cutter {
 // snapshots. It runs on the caller's goroutine. If the cut cannot be confirmed it is called again, and must then
 // discard what it took before. It asks for that with xact.ErrUngated. Do returns its other errors as they are, and 40001 if no cut can be had.
 func (c *Cutter) Do(ctx context.Context, tables []xact.Table, snapshot func(context.Context) error) error {
+	return c.DoPaced(ctx, tables, false, snapshot)
+}
+
+// DoPaced is Do with a choice. A patient reader holds nothing, and waits longer beside cross-store commits so that those wait less.
+func (c *Cutter) DoPaced(ctx context.Context, tables []xact.Table, patient bool, snapshot func(context.Context) error) error {
 	until := time.Now().Add(patience)
-	return c.do(ctx, tables, func(ctx context.Context) error { return c.awaitDecided(ctx, tables, until) }, snapshot)
+	return c.do(ctx, tables, patient, func(ctx context.Context) error { return c.awaitDecided(ctx, tables, until) }, snapshot)
 }
 
 // do calls prepare before each try.
-func (c *Cutter) do(ctx context.Context, tables []xact.Table, prepare, snapshot func(context.Context) error) error {
+func (c *Cutter) do(ctx context.Context, tables []xact.Table, patient bool, prepare, snapshot func(context.Context) error) error {
 	deadline := time.NewTimer(patience)
 	defer deadline.Stop()
 	failure := errSilent
 	for limit, brake := shortestLimit, false; ; {
-		r := &reader{tables, limit, brake, make(chan struct{}), make(chan struct{}), make(chan error, 1)}
+		r := &reader{tables, limit, patient, brake, make(chan struct{}), make(chan struct{}), make(chan error, 1)}
 		if unready := prepare(ctx); unready == nil {
 			c.enqueue(r)
 		} else if errors.Is(unready, ErrDisbanded) {
@@ -170,7 +176,7 @@ func (r *reader) hasTaken() bool {
 // serve takes cuts for as long as readers of these stores wait.
 func (c *Cutter) serve(key string) {
 	for {
-		time.Sleep(c.pacer.restLeft(key, false))
+		c.rest(key)
 		c.mu.Lock()
 		readers := slices.DeleteFunc(c.queues[key], (*reader).hasTaken)
 		if len(readers) == 0 {
@@ -192,6 +198,21 @@ func (c *Cutter) serve(key string) {
 			time.Sleep(time.Millisecond)
 		}
 	}
+}
+
+// rest comes before each of those.
+func (c *Cutter) rest(key string) {
+	spared := time.Now().Add(c.pacer.restLeft(key, true))
+	time.Sleep(c.pacer.restLeft(key, false))
+	for time.Now().Before(spared) && c.arePatient(key) {
+		time.Sleep(time.Millisecond)
+	}
+}
+
+func (c *Cutter) arePatient(key string) bool {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return !slices.ContainsFunc(c.queues[key], func(r *reader) bool { return !r.patient })
 }
 
 // take takes one cut, and says which readers took their snapshots within it.

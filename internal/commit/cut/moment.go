@@ -113,7 +113,7 @@ func (c *Cutter) export(m *Moment) error {
 	m.Leave()
 	c.moments <- struct{}{}
 	tries := 0
-	err := c.do(m.wanted, m.tables, func(ctx context.Context) error {
+	err := c.do(m.wanted, m.tables, false, func(ctx context.Context) error {
 		if tries++; tries > 1 && c.lacksDecider(m.tables) {
 			return ErrDisbanded
 		}

@@ -43,7 +43,7 @@ func CommitLocally(ctx context.Context, p *store.Primary, participant GID) error
 	}
 	defer conn.Release()
 	pipeline := conn.Conn().PgConn().StartPipeline(ctx)
-	for _, sql := range []string{"SET synchronous_commit = local", "COMMIT PREPARED " + participant.literal(), "SET synchronous_commit = on"} {
+	for _, sql := range []string{countFinishSQL, "SET synchronous_commit = local", "COMMIT PREPARED " + participant.literal(), "SET synchronous_commit = on"} {
 		pipeline.SendQueryParams(sql, nil, nil, nil, nil)
 		pipeline.SendPipelineSync()
 	}

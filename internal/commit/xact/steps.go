@@ -30,9 +30,6 @@ type Querier interface {
 	QueryRow(ctx context.Context, sql string, args ...any) pgx.Row
 }
 
-// ListingSQL has a row with the name of each transaction that is prepared on a server. Any role may run it.
-const ListingSQL = `SELECT gid FROM pg_catalog.pg_prepared_xact()`
-
 // Prepared lists the participants that are prepared on a node. A participant that has left the list is visible, if it committed.
 func Prepared(ctx context.Context, db Querier) ([]GID, error) {
 	var names []string
@@ -110,6 +107,10 @@ func finish(ctx context.Context, p *store.Primary, participant GID, outcome Outc
 		pipeline := conn.PgConn().StartPipeline(ctx)
 		for _, id := range follows {
 			pipeline.SendQueryParams(fmt.Sprintf(`SELECT pg_advisory_xact_lock_shared(%d)`, id.Serial), nil, nil, nil, nil)
+			pipeline.SendPipelineSync()
+		}
+		if outcome == Committed {
+			pipeline.SendQueryParams(countFinishSQL, nil, nil, nil, nil)
 			pipeline.SendPipelineSync()
 		}
 		pipeline.SendQueryParams(verb+participant.literal(), nil, nil, nil, nil)

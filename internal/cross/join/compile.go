@@ -47,7 +47,6 @@ type plan struct {
 	mayRead   *wire.Query       // see writeVoid
 	misses    atomic.Int32      // see maxMisses
 	restless  atomic.Int32      // runs that are yet to do without a glance
-	lone      atomic.Pointer[lone]
 
 	needsQuiet       bool // several of its fetches are open
 	glancing, streak atomic.Int64

@@ -7,12 +7,13 @@ import (
 	"errors"
 	"fmt"
 	"slices"
-	"sync/atomic"
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
 	"cleave/internal/base/crashpoint"
+	"cleave/internal/commit/xact"
+	"cleave/internal/pg/wire"
 	"cleave/internal/sql/catalog"
 )
 
@@ -30,9 +31,9 @@ import (
 // moment is the statement's.
 //
 // A cross-store transaction shows in its stores at different times, but one that a pass has shown is at least prepared
-// everywhere. So if it has changed a pinned row, the second pass finds a new version or a new xmax. An open fetch, or a
-// row whose xmax was under way at the first pass, follows a barrier, or in a glance a listing that has no participant which
-// wrote its table. models/optimistic.pml and models/glance.pml check this.
+// everywhere. So if it has changed a pinned row, the second pass finds a new version or a new xmax. A row whose xmax was
+// under way at the first pass follows a barrier, and an open fetch must have every commit that was decided by its moment. In a glance, both
+// follow a listing that has no participant which wrote their table. models/optimistic.pml and models/glance.pml check this.
 
 // ErrNeedsCut says that a statement that was read optimistically must be run again. Its transactions are unharmed.
 var ErrNeedsCut = errors.New("the statement needs a cut")
@@ -80,6 +81,10 @@ type Optimistic interface {
 	Nearest() int
 	// Barrier begins one. It is passed once the tables show every transaction that was visible anywhere before the call.
 	Barrier(tables []*catalog.Relation) (wait func(context.Context) error)
+	// Crossed is false if no commit that is decided can have yet to show in the table.
+	Crossed(table *catalog.Relation) bool
+	// Lags says whether a fetch between two listings may lack one. It waits for those that it finds.
+	Lags(table *catalog.Relation, before, after xact.Listing) (bool, error)
 	// Confirm returns nil if all that has been read so far came from the tables' owners.
 	Confirm(ctx context.Context) error
 	// Overlap offers the rest of the proof, to be run with the final query, which has no effects. If Overlap takes it,
@@ -181,7 +186,6 @@ func (r *runner) hasSmallAnswer(p *plan) bool {
 
 // readBetween reads the one open fetch between two passes over the others.
 func (r *runner) readBetween(ctx context.Context, p *plan) (outcome, error) {
-	barrierFor := r.openBarrier(p)
 	if fits, err := r.firstPass(ctx, p, false); !fits {
 		return large, err
 	}
@@ -193,10 +197,11 @@ func (r *runner) readBetween(ctx context.Context, p *plan) (outcome, error) {
 	if err := r.admitIdle(ctx, p); err != nil {
 		return open, err
 	}
-	barrier := barrierFor(pinned, others)
 	if len(others) == 1 && p.fetches[others[0]].optimistic.isLate() {
-		if err := r.readOpen(ctx, p, others, barrier); err != nil || !r.fetched[others[0]].isSmall() {
+		if whole, err := r.readOpen(ctx, p, others[0]); err != nil || !r.fetched[others[0]].isSmall() {
 			return large, err
+		} else if !whole {
+			return changed, nil
 		}
 		others = nil
 	}
@@ -205,7 +210,7 @@ func (r *runner) readBetween(ctx context.Context, p *plan) (outcome, error) {
 		if len(others) == 1 { // the first pass took it too early
 			width, run := p.fetches[others[0]].width, &r.fetched[others[0]]
 			first := run.row
-			if err := r.readOpen(ctx, p, others, barrier); err != nil || !slices.EqualFunc(first[:width], run.row[:width], bytes.Equal) {
+			if whole, err := r.readOpen(ctx, p, others[0]); err != nil || !whole || !slices.EqualFunc(first[:width], run.row[:width], bytes.Equal) {
 				second.note(changed)
 				return err
 			}
@@ -236,39 +241,27 @@ func (r *runner) admitIdle(ctx context.Context, p *plan) error {
 	return r.send(ctx, pipelines)
 }
 
-// lone is an open fetch that was lately all that mattered, as when a key has no row. Its barrier then need not follow a
-// first pass, so for some runs it begins ahead of one.
-type lone struct {
-	scan int
-	left atomic.Int32
-}
-
-// openBarrier comes before a first pass. What it returns gives the open fetch its barrier, once that pass is classified.
-func (r *runner) openBarrier(p *plan) func(pinned, others []int) func(context.Context) error {
-	const runs = 8
-	var early func(context.Context) error
-	last := p.lone.Load()
-	if last != nil && last.left.Add(-1) >= 0 {
-		early = r.barrier(p, []int{last.scan})
-	}
-	return func(pinned, others []int) func(context.Context) error {
-		if len(pinned) == 0 && len(others) == 1 {
-			next := &lone{scan: others[0]}
-			next.left.Store(runs)
-			if p.lone.Store(next); early != nil && last.scan == next.scan {
-				return early
-			}
-		}
-		return r.barrier(p, others)
-	}
-}
-
-func (r *runner) readOpen(ctx context.Context, p *plan, scans []int, barrier func(context.Context) error) error {
-	if err := barrier(ctx); err != nil {
-		return err
-	}
+// readOpen says whether the fetch has every commit that was decided by its moment.
+func (r *runner) readOpen(ctx context.Context, p *plan, scan int) (whole bool, _ error) {
 	defer crashpoint.Hit("join/read")
-	return r.fetchSome(ctx, p, scans)
+	f := p.fetches[scan]
+	if !r.Optimistic.Crossed(f.optimistic.table) {
+		return true, r.fetchSome(ctx, p, []int{scan})
+	}
+	var listings []xact.Listing
+	keep := func(result wire.Result) error {
+		listings = append(listings, xact.ParseListing(result.Rows[0]))
+		return nil
+	}
+	var to pipeline
+	to.add(wire.Query{SQL: xact.ListingSQL}, keep)
+	r.queueFetch(&to, f, &r.fetched[scan])
+	to.add(wire.Query{SQL: xact.ListingSQL}, keep)
+	if err := r.send(ctx, map[int]*pipeline{f.store: &to}); err != nil {
+		return false, err
+	}
+	lags, err := r.Optimistic.Lags(f.optimistic.table, listings[0], listings[1])
+	return !lags, err
 }
 
 func (r *runner) firstPass(ctx context.Context, p *plan, lateToo bool) (fits bool, _ error) {

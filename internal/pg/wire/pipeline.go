@@ -59,6 +59,7 @@ type step struct {
 	encoding    string // that its rows are to be converted from, if any
 	fed         bool   // a COPY whose rows have been sent with it
 	undescribed bool   // any description is not for the sink
+	resumed     bool   // it is bound, and leaves its Result to a later step
 	promise     *Promise
 	into        *Result // takes the rows and the tag of a silent step
 }
@@ -117,6 +118,21 @@ func (c *Conn) QueueInto(q *Query, answer *Result) {
 
 // QueueRelay adds a query whose rows go to the sink.
 func (c *Conn) QueueRelay(q *Query, p Portal) { c.queue(relay, q, p) }
+
+// QueueBind is the first half of QueueRelay, and QueueResume the second.
+func (c *Conn) QueueBind(q *Query, portal string) {
+	c.queue(relay, q, Portal{Name: portal, BindOnly: true})
+	c.steps[len(c.steps)-1].resumed = true
+}
+
+// QueueBeside is QueueInto for a query that must leave the unnamed portal open.
+func (c *Conn) QueueBeside(q *Query, answer *Result) {
+	const portal = "cleave beside"
+	*answer = Result{}
+	c.queue(silent, q, Portal{Name: portal})
+	c.steps[len(c.steps)-1].into = answer
+	c.QueueClosePortal(portal)
+}
 
 // QueueSimple makes a whole pipeline of one statement in the simple protocol, whose rows go to the sink.
 func (c *Conn) QueueSimple(sql string) {

@@ -161,7 +161,7 @@ func (r *reception) complete(kind byte, body []byte) error {
 		if kind == 's' {
 			r.current.Tag = Suspended
 		}
-		if !r.muted {
+		if !r.muted && !r.todo[0].resumed {
 			r.results = append(r.results, r.current)
 		}
 	case silent:

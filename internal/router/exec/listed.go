@@ -6,10 +6,8 @@ import (
 	"sync/atomic"
 	"time"
 
-	"cleave/internal/commit/xact"
 	"cleave/internal/cross/join"
 	"cleave/internal/pg/sqlstate"
-	"cleave/internal/pg/wire"
 	"cleave/internal/router/state"
 	"cleave/internal/router/strategy"
 	"cleave/internal/router/txn"
@@ -50,15 +48,15 @@ func (record *readRecord) pays() bool {
 
 func (x *Executor) runListed(p *txn.Participant, r *state.Request) (tag string, err error) {
 	record, passed := x.recordOf(r), false
-	run := func() {
+	run := func(send func(*txn.Participant, *state.Request, strategy.Strategy) (string, error)) {
 		began := time.Now()
-		tag, err = x.runPlainly(p, r, x.chooseAt(p, r, strategy.Listed))
+		tag, err = send(p, r, x.chooseAt(p, r, strategy.Listed))
 		record.quick.Store(time.Since(began) < quickRead)
 	}
-	mayFail := r.Alone && x.pointMemoOf(r).byKey && x.chooseAt(p, r, strategy.Listed) == strategy.Alone // and take no transaction with it
+	mayFail := r.Alone && x.pointMemoOf(r.Statement).byKey && x.chooseAt(p, r, strategy.Listed) == strategy.Alone // and take no transaction with it
 	if (record.tame || mayFail) && record.pays() {
-		listing := &state.Listing{Query: wire.Query{SQL: xact.ListingSQL}}
-		verdict := x.unlessMissed(p, r, listing, func() error { run(); return err })
+		listing := &state.Listing{Twice: x.ShowsOrder(p.Store.Last().State, r.Statement) != nil}
+		verdict := x.unlessMissed(p, r, listing, func() error { run(x.runPlainly); return err })
 		if verdict == nil {
 			record.reruns.Store(0)
 			return tag, err
@@ -77,7 +75,7 @@ func (x *Executor) runListed(p *txn.Participant, r *state.Request) (tag string, 
 			return "", err
 		}
 	}
-	run()
+	run(x.runInOrder)
 	return tag, err
 }
 
@@ -87,12 +85,17 @@ func (x *Executor) unlessMissed(p *txn.Participant, r *state.Request, listing *s
 	tables := txn.CrossedReads(p.Store.Last().State, r.Plan)
 	judge := sync.OnceFunc(func() {
 		var missed bool
-		if missed, verdict = x.Tx.Missed(p, listing.Answer, tables); missed {
+		if before, after := listing.Parse(); listing.Twice {
+			missed, verdict = x.Tx.Lags(p.Store, before, after, tables)
+		} else {
+			missed, verdict = x.Tx.Missed(p, before, tables)
+		}
+		if missed {
 			verdict = errMissedCommit
 		}
 	})
 	holds := func() (bool, error) {
-		if listing.Answer.Tag == "" {
+		if !listing.Answered() {
 			return false, nil
 		}
 		judge()
@@ -101,7 +104,7 @@ func (x *Executor) unlessMissed(p *txn.Participant, r *state.Request, listing *s
 	_ = x.Out.Provided(holds, func() (bool, error) { // verdict has its outcome
 		r.Listing = listing
 		err := run()
-		if r.Listing = nil; listing.Answer.Tag == "" || err != nil && !txn.MayComeOfRows(sqlstate.Of(err)) {
+		if r.Listing = nil; !listing.Answered() || err != nil && !txn.MayComeOfRows(sqlstate.Of(err)) {
 			verdict = nil
 			return true, nil
 		}

@@ -38,6 +38,16 @@ func (a *across) Barrier(tables []*catalog.Relation) (wait func(context.Context)
 	return a.x.Tx.BarrierFor(placed)
 }
 
+func (a *across) Lags(table *catalog.Relation, before, after xact.Listing) (bool, error) {
+	return a.x.Tx.Lags(a.participants[a.owner(table)].Store, before, after, []string{table.Root.Qualified})
+}
+
+// Crossed goes by a lease, since only that vouches for the absence of a mark.
+func (a *across) Crossed(table *catalog.Relation) bool {
+	g := a.participants[a.owner(table)].Store.Last()
+	return !g.Valid() || xact.Crossed(g.State, table.Root.Qualified)
+}
+
 // Confirm goes by the leases: one that runs now shows that its primary has been the true one.
 func (a *across) Confirm(ctx context.Context) error {
 	for _, p := range a.participants {

@@ -9,6 +9,7 @@ import (
 	"cleave/internal/router/state"
 	"cleave/internal/router/strategy"
 	"cleave/internal/router/txn"
+	"cleave/internal/sql/analyze"
 	"cleave/internal/store"
 )
 
@@ -21,18 +22,18 @@ type pointMemo struct {
 	quick atomic.Bool // at its last trial, its answer was small and soon there
 }
 
-func (x *Executor) pointMemoOf(r *state.Request) *pointMemo {
-	memo, ok := r.PointMemo.Load().(*pointMemo)
+func (x *Executor) pointMemoOf(st analyze.Statement) *pointMemo {
+	memo, ok := st.PointMemo.Load().(*pointMemo)
 	if !ok {
-		memo = &pointMemo{byKey: strategy.PointRead(r.Statement, x.Tx.View.Catalog)}
-		r.PointMemo.Store(memo)
+		memo = &pointMemo{byKey: strategy.PointRead(st, x.Tx.View.Catalog)}
+		st.PointMemo.Store(memo)
 	}
 	return memo
 }
 
 // runPoint is runAlone, in one pipeline with other sessions' reads if it can be and the store is busy with those.
 func (x *Executor) runPoint(p *txn.Participant, r *state.Request) (string, error) {
-	memo := x.pointMemoOf(r)
+	memo := x.pointMemoOf(r.Statement)
 	if !memo.byKey || r.Rewritten || r.Portal.MaxRows > 0 || len(x.Pinned) > 0 || x.Tx.KeepsSnapshot() {
 		return x.runAlone(p, r)
 	}
@@ -49,7 +50,7 @@ func (x *Executor) runPoint(p *txn.Participant, r *state.Request) (string, error
 		read.Probe = &r.Probe.Query
 	}
 	if r.Listing != nil {
-		read.Listing = &r.Listing.Query
+		read.Listing = &listingQuery
 	}
 	answer, seated := x.ride(lane.Waiting(), p, r, read)
 	if !seated {
@@ -75,7 +76,7 @@ func (x *Executor) runPoint(p *txn.Participant, r *state.Request) (string, error
 	}
 	r.RanAt, x.Tx.Last, r.ProbeHolds = p, p, r.Probe != nil && r.Probe.Holds(answer.Probe)
 	if r.Listing != nil {
-		r.Listing.Answer = answer.Listing
+		r.Listing.Before = answer.Listing
 	}
 	x.Out.Append(answer.Messages...)
 	return answer.Tag, nil

@@ -114,6 +114,9 @@ func (x *Executor) RunAt(p *txn.Participant, r *state.Request) (string, error) {
 			return tag, err
 		}
 	}
+	if err := x.keepInOrder(p, r); err != nil {
+		return "", err
+	}
 	for how := strategy.Strategy(0); ; {
 		switch how = x.chooseAt(p, r, how); how { //nolint:exhaustive // runPlainly has the rest
 		case strategy.Ahead:
@@ -136,7 +139,7 @@ func (x *Executor) RunAt(p *txn.Participant, r *state.Request) (string, error) {
 			if err := x.Tx.AwaitBarrier(p, r.Plan); err != nil {
 				return "", err
 			}
-			return x.runPlainly(p, r, how)
+			return x.runInOrder(p, r, how)
 		}
 	}
 }
@@ -189,7 +192,9 @@ func (x *Executor) RunInside(p *txn.Participant, r *state.Request) (string, erro
 	if err := x.Tx.Open(p); err != nil {
 		return "", err
 	}
-	x.queueStatement(p, r)
+	if err := x.queueStatement(p, r); err != nil {
+		return "", err
+	}
 	if r.Kind == analyze.CopyIn {
 		tag, err := x.relay.receive(p, r)
 		return tag, x.checkSchemaAfter(p, r, err)
@@ -223,20 +228,22 @@ func (x *Executor) noteLasting(p *txn.Participant, r *state.Request) {
 	x.queueUnseen(p, r)
 }
 
-func (x *Executor) queueStatement(p *txn.Participant, r *state.Request) {
+func (x *Executor) queueStatement(p *txn.Participant, r *state.Request) error {
 	x.QueueAhead(p, r)
-	x.queueDecoys(p, r)
+	if x.queueDecoys(p, r); r.InOrder != nil {
+		if err := x.bindInOrder(p, r); err != nil {
+			return x.confirmScans(err)
+		}
+	}
 	x.queueItself(p, r)
+	return nil
 }
 
 func (x *Executor) queueItself(p *txn.Participant, r *state.Request) {
 	if r.Probe != nil {
 		p.Conn().Queue(&r.Probe.Query)
 	}
-	if l := r.Listing; l != nil {
-		p.Conn().QueueInto(&l.Query, &l.Answer)
-	}
-	p.Conn().QueueRelay(&r.Query, r.Portal)
+	queueQuery(p.Conn().Conn, r)
 	x.Deferral.QueueDrawn(p)
 	x.queueAfterDecoys(p, r)
 	x.queueAfterUses(p, r)
@@ -254,7 +261,9 @@ func (x *Executor) runAlone(p *txn.Participant, r *state.Request) (string, error
 	if err := x.Tx.OpenAlone(p); err != nil {
 		return "", err
 	}
-	x.queueStatement(p, r)
+	if err := x.queueStatement(p, r); err != nil {
+		return "", err
+	}
 	p.CloseRead(r.Version)
 	return x.relay.receive(p, r)
 }
@@ -269,7 +278,7 @@ func (x *Executor) RunSelfCommitting(p *txn.Participant, r *state.Request) (tag 
 				return err
 			}
 		}
-		defer x.ClaimNotifications(p)()
+		defer x.ClaimNotifications(false, p)()
 		x.queueItself(p, r)
 		x.QueueSchemaCheck(p, r)
 		p.Conn().QueueSync()

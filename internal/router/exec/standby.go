@@ -1,12 +1,14 @@
 package exec
 
 import (
+	"cmp"
 	"errors"
 	"log/slog"
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
+	"cleave/internal/commit/xact"
 	"cleave/internal/pg/wire"
 	"cleave/internal/router/state"
 	"cleave/internal/router/txn"
@@ -65,6 +67,25 @@ func (x *Executor) meaningsAt(at *store.Store) ([]wire.Result, error) {
 // standbyTries is how often a read seeks a moment with no commit.
 const standbyTries = 5
 
+// catchUpInOrder returns store.ErrAhead for a moment at which the primary may have lacked a commit that was decided.
+func (x *Executor) catchUpInOrder(sb *store.Standby, g *store.Grant, r *state.Request) (*store.Moment, error) {
+	tables := x.ShowsOrder(g.State, r.Statement)
+	if tables == nil {
+		return sb.CatchUp(g)
+	}
+	before, errBefore := xact.List(x.Tx.Context(), g.Primary)
+	moment, err := sb.CatchUp(g)
+	after, errAfter := xact.List(x.Tx.Context(), g.Primary)
+	if err = cmp.Or(errBefore, err, errAfter); err != nil {
+		return nil, err
+	}
+	lags, err := x.Tx.Lags(g.Store, before, after, tables)
+	if lags {
+		return nil, store.ErrAhead
+	}
+	return moment, err
+}
+
 func (x *Executor) readOn(sb *store.Standby, p *txn.Participant, r *state.Request) (tag string, _ error) {
 	wanted, err := x.meaningsAt(p.Store)
 	if err != nil {
@@ -97,7 +118,9 @@ func (x *Executor) readOn(sb *store.Standby, p *txn.Participant, r *state.Reques
 		err := store.ErrAhead
 		for try := 0; try < standbyTries && errors.Is(err, store.ErrAhead); try++ {
 			var moment *store.Moment
-			if moment, err = sb.CatchUp(g); err != nil {
+			if moment, err = x.catchUpInOrder(sb, g, r); errors.Is(err, store.ErrAhead) {
+				continue
+			} else if err != nil {
 				return false, err
 			}
 			conn.QueueSilent(&wire.Query{SQL: `BEGIN`})

@@ -148,7 +148,7 @@ func (s *session) listening(commit func() error) (err error) {
 		}
 	}
 	if err == nil {
-		release := s.ClaimNotifications(s.Tx.Participants()...)
+		release := s.ClaimNotifications(!s.Deferral.Any() && !s.Keys.HasPending(), s.Tx.Participants()...)
 		err = commit()
 		release()
 	}

@@ -48,10 +48,13 @@ func (s *session) ConvoyFor(p *txn.Participant, r *state.Request) state.Follower
 		return nil
 	}
 	c := &convoy{s: s, at: p.Store, marks: p.Store.Last().State}
+	if s.executor.ShowsOrder(c.marks, r.Statement) != nil { // its snapshot needs a check of its own
+		return nil
+	}
 	unread, unnamed, mixed := wire.Fields{Rest: s.in.Unread()}, s.statements[""], false
 	for {
 		f, ok := s.readFollower(&unread, unnamed, strategy.PlainRead)
-		if !ok || clock.MaySpellTime(f.statement.Plan, &f.query) {
+		if !ok || clock.MaySpellTime(f.statement.Plan, &f.query) || s.executor.ShowsOrder(c.marks, f.statement.Statement) != nil {
 			break
 		}
 		table := f.statement.Reads[0]

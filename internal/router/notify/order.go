@@ -15,8 +15,10 @@ import (
 
 // PostgreSQL delivers notifications in the order of their commits, but each store's come over a connection of their own.
 // So a router stamps a commit that may have notified before it acknowledges that. A hub that has heard something then
-// asks every store for whatever else is on its way, and passes it all on in the order of the stamps. A commit with no stamp yet
-// was not acknowledged when the hub asked, so nothing has followed from it.
+// asks every store for whatever else is on its way, and passes it all on in the order of the stamps.
+//
+// But others can see a commit, and follow it, before it is stamped. So it goes by the time of its claim if that is final,
+// which is after all that it follows and before all that follows it.
 
 const (
 	stampChannel = "cleave.stamp"
@@ -35,6 +37,7 @@ type heard struct {
 	*pgconn.Notification
 	process uint32 // in its store
 	stamp   int64  // in microseconds by its store's clock, or 0
+	claimed int64  // likewise, if its claim is final
 	round   int    // the last that had begun when it came
 }
 
@@ -46,7 +49,11 @@ func (h *Hub) hear(f *feed, n *pgconn.Notification) {
 		return
 	}
 	if n.Channel != stampChannel {
-		f.heard = append(f.heard, heard{Notification: n, process: n.PID, round: h.round})
+		next := heard{Notification: n, process: n.PID, round: h.round}
+		if c := f.senders[n.PID]; c.final {
+			next.claimed = c.time
+		}
+		f.heard = append(f.heard, next)
 		n.PID = cmp.Or(f.senders[n.PID].as, n.PID)
 		signal(h.news)
 		return
@@ -121,6 +128,15 @@ func (h *Hub) askFeeds() (asked []*feed) {
 	return asked
 }
 
+// stampByClaims stops at a commit with no final claim, since those behind it must not draw it ahead of what it follows.
+func (f *feed) stampByClaims() {
+	var latest int64
+	for i := 0; i < len(f.heard) && f.heard[i].claimed != 0; i++ {
+		latest = max(latest, f.heard[i].claimed)
+		f.heard[i].stamp = latest
+	}
+}
+
 // deliverOnceFlushed passes on what was acknowledged before the round began, and then the rest that had come by then.
 func (h *Hub) deliverOnceFlushed(asked []*feed, began time.Time) bool {
 	h.mu.Lock()
@@ -134,6 +150,7 @@ func (h *Hub) deliverOnceFlushed(asked []*feed, began time.Time) bool {
 	}
 	var turns []turn
 	for _, f := range h.feeds {
+		f.stampByClaims()
 		at, due := began.UnixMicro(), false
 		for _, n := range slices.Backward(f.heard) { // each was committed before those that follow it
 			if n.stamp != 0 && n.stamp-f.ahead < at {

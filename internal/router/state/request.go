@@ -4,6 +4,7 @@ import (
 	"regexp"
 	"slices"
 
+	"cleave/internal/commit/xact"
 	"cleave/internal/cross/join"
 	"cleave/internal/pg/wire"
 	"cleave/internal/router/txn"
@@ -34,6 +35,7 @@ type Request struct {
 	DrawsKept             bool        // what it has drawn would survive a failover
 	ProbeHolds            bool
 	Listing               *Listing // goes ahead of it too
+	InOrder               []string // the tables for which its snapshot is taken, and checked, before it runs
 	Early                 *Early
 	ChecksKeys            bool // it has run, and its keys are being checked
 	Join                  JoinTries
@@ -124,6 +126,17 @@ func EndsFailure(k analyze.Kind) bool {
 
 // Listing asks a store for the prepared participants that a read could miss.
 type Listing struct {
-	Query  wire.Query
-	Answer wire.Result
+	Twice         bool // also after the read's snapshot
+	Before, After wire.Result
+}
+
+// Answered says whether the store has.
+func (l *Listing) Answered() bool { return l.Before.Tag != "" && (!l.Twice || l.After.Tag != "") }
+
+// Parse returns those answers.
+func (l *Listing) Parse() (before, after xact.Listing) {
+	if l.Twice {
+		after = xact.ParseListing(l.After.Rows[0])
+	}
+	return xact.ParseListing(l.Before.Rows[0]), after
 }

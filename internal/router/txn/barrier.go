@@ -9,7 +9,6 @@ import (
 	"cleave/internal/commit/barrier"
 	"cleave/internal/commit/xact"
 	"cleave/internal/pg/sqlstate"
-	"cleave/internal/pg/wire"
 	"cleave/internal/sql/analyze"
 	"cleave/internal/sql/catalog"
 	"cleave/internal/store"
@@ -133,14 +132,8 @@ func (tx *Tx) PassBarrier(p *Participant) error {
 }
 
 // Missed finishes a barrier whose listing has gone just ahead of a read. See barrier.Missed.
-func (tx *Tx) Missed(p *Participant, listing wire.Result, tables []string) (bool, error) {
-	var prepared []xact.GID
-	for _, row := range listing.Rows {
-		if gid, ours := xact.ParseGID(string(row[0])); ours {
-			prepared = append(prepared, gid)
-		}
-	}
-	return tx.cluster.barrier.Missed(tx.ctx, p.Store, prepared, tables)
+func (tx *Tx) Missed(p *Participant, listing xact.Listing, tables []string) (bool, error) {
+	return tx.cluster.barrier.Missed(tx.ctx, p.Store, listing.Prepared, tables)
 }
 
 // BarrierFor begins a barrier for each table. They are no participant's, so nothing retires them.
@@ -280,3 +273,6 @@ func (tx *Tx) SnapshotHolds(p *Participant) bool {
 	}
 	return p.outrun == nil
 }
+
+// ReadsAtCommit says whether it has deferred checks or triggers.
+func (p *Participant) ReadsAtCommit() bool { return len(p.consults) > 0 }

@@ -43,6 +43,7 @@ type progress struct {
 	readOn *store.Primary // of the first connection that it has had in this try of a statement
 
 	begun     bool
+	ordered   bool // see OrderSnapshot
 	began     time.Time
 	opened    int          // pipelines
 	owed      []wire.Query // to run before its next statement

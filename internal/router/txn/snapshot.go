@@ -57,16 +57,23 @@ func (tx *Tx) KeepsSnapshot() bool {
 func (tx *Tx) BeforeSnapshot(p *Participant) error {
 	switch {
 	case tx.Isolation == Serializable:
-		tx.Queried, tx.Frozen = true, cmp.Or(tx.Frozen, tx.View)
-		if err := tx.watchStore(p); err != nil {
+		if err := tx.beforeSerializable(p); err != nil {
 			return err
 		}
-		return tx.PassBarrier(p) // its one snapshot must serve every table
+		return tx.OrderSnapshot(p, WholeStore)
 	case tx.Isolation == RepeatableRead && tx.Frozen == nil && !tx.Alone:
 		tx.Queried = true
 		return tx.freeze()
 	}
 	return nil
+}
+
+func (tx *Tx) beforeSerializable(p *Participant) error {
+	tx.Queried, tx.Frozen = true, cmp.Or(tx.Frozen, tx.View)
+	if err := tx.watchStore(p); err != nil {
+		return err
+	}
+	return tx.PassBarrier(p) // its one snapshot must serve every table
 }
 
 func (tx *Tx) keepToOneStore(plan *analyze.Plan, homes []*store.Store) error {
@@ -94,7 +101,7 @@ func (tx *Tx) keepToOneStore(plan *analyze.Plan, homes []*store.Store) error {
 			p.serialReads[rel] = true
 		}
 	}
-	return tx.BeforeSnapshot(p)
+	return tx.beforeSerializable(p)
 }
 
 func errTwoStores(one, other *store.Store) error {

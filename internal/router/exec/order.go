@@ -1,0 +1,123 @@
+package exec
+
+import (
+	"cleave/internal/commit/xact"
+	"cleave/internal/pg/wire"
+	"cleave/internal/router/state"
+	"cleave/internal/router/strategy"
+	"cleave/internal/router/txn"
+	"cleave/internal/sql/analyze"
+	"cleave/internal/store"
+)
+
+var listingQuery = wire.Query{SQL: xact.ListingSQL}
+
+// ShowsOrder returns the crossed tables in which a query could show one commit without an earlier one. One row cannot, since its
+// writers wait for each other.
+func (x *Executor) ShowsOrder(marks *store.State, st analyze.Statement) []string {
+	if x.Tx.KeepsSnapshot() {
+		return nil
+	}
+	return x.scanned(marks, st)
+}
+
+func (x *Executor) scanned(marks *store.State, st analyze.Statement) (tables []string) {
+	if st.Kind != analyze.Select && st.Kind != analyze.Declare || len(st.Writes)+len(st.Locks) > 0 {
+		return nil
+	}
+	for _, rel := range st.Reads {
+		if name := rel.Root.Qualified; xact.Crossed(marks, name) && !x.pointMemoOf(st).byKey {
+			tables = append(tables, name)
+		}
+	}
+	return tables
+}
+
+// keepInOrder comes before a statement whose snapshot its transaction keeps, and that no cut of all stores has given.
+func (x *Executor) keepInOrder(p *txn.Participant, r *state.Request) error {
+	var tables []string
+	switch {
+	case !x.Tx.KeepsSnapshot() || !txn.TakesSnapshot(r.Kind) || r.NoTransaction:
+	case r.Alone:
+		tables = x.scanned(p.Store.Last().State, r.Statement)
+	case x.Tx.Isolation == txn.Serializable:
+		tables = txn.WholeStore
+	}
+	if tables == nil {
+		return nil
+	}
+	return x.Tx.OrderSnapshot(p, tables)
+}
+
+// runInOrder is runPlainly, on a snapshot that shows commits in the order of their decisions.
+func (x *Executor) runInOrder(p *txn.Participant, r *state.Request, how strategy.Strategy) (string, error) {
+	tables := x.ShowsOrder(p.Store.Last().State, r.Statement)
+	if tables == nil || how != strategy.Alone && how != strategy.Inside {
+		return x.runPlainly(p, r, how)
+	}
+	if r.Kind == analyze.Declare || r.Portal.BindOnly {
+		return x.openInOrder(p, r, tables)
+	}
+	r.InOrder = tables
+	defer func() { r.InOrder = nil }()
+	return x.runPlainly(p, r, strategy.Inside)
+}
+
+// bindInOrder takes a query's snapshot, which PostgreSQL does at its Bind. Nothing of it runs, so that can be repeated.
+func (x *Executor) bindInOrder(p *txn.Participant, r *state.Request) error {
+	var sink wire.Sink = &x.relay
+	return x.Tx.InOrder(p.Store, r.InOrder, func() (before, after xact.Listing, err error) {
+		l := state.Listing{Twice: true}
+		p.Conn().QueueClosePortal(r.Portal.Name)
+		p.Conn().QueueInto(&listingQuery, &l.Before)
+		p.Conn().QueueBind(&r.Query, r.Portal.Name)
+		p.Conn().QueueBeside(&listingQuery, &l.After)
+		if _, err = x.Tx.Send(p, sink); err == nil {
+			before, after = l.Parse()
+		}
+		sink = nil // the client has had its notices
+		return before, after, err
+	})
+}
+
+// openInOrder runs a statement that does no more than open a cursor or a portal.
+func (x *Executor) openInOrder(p *txn.Participant, r *state.Request, tables []string) (tag string, err error) {
+	name := r.Portal.Name
+	if r.Kind == analyze.Declare {
+		name = r.Name
+	}
+	defer func() { r.Listing = nil }()
+	err = x.Tx.InOrder(p.Store, tables, func() (before, after xact.Listing, err error) {
+		if r.Listing != nil {
+			p.Conn().QueueClosePortal(name)
+			p.Conn().QueueClosePortal(r.Portal.Name)
+		}
+		r.Listing = &state.Listing{Twice: true}
+		if tag, err = x.runPlainly(p, r, strategy.Inside); err == nil {
+			before, after = r.Listing.Parse()
+		}
+		return before, after, err
+	})
+	return tag, err
+}
+
+// queueQuery queues the statement itself, with its listings.
+func queueQuery(conn *wire.Conn, r *state.Request) {
+	l := r.Listing
+	if l != nil {
+		conn.QueueInto(&listingQuery, &l.Before)
+	}
+	switch {
+	case r.InOrder != nil:
+		conn.QueueResume(r.Portal)
+	case l == nil || !l.Twice:
+		conn.QueueRelay(&r.Query, r.Portal)
+	case r.Kind == analyze.Declare || r.Portal.BindOnly:
+		conn.QueueRelay(&r.Query, r.Portal)
+		conn.QueueBeside(&listingQuery, &l.After)
+	default:
+		conn.QueueBind(&r.Query, r.Portal.Name)
+		conn.QueueBeside(&listingQuery, &l.After)
+		conn.QueueResume(r.Portal)
+	}
+}

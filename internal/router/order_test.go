@@ -1,0 +1,93 @@
+package router_test
+
+import (
+	"fmt"
+	"testing"
+
+	"github.com/jackc/pgx/v5"
+	"github.com/stretchr/testify/require"
+
+	"cleave/internal/testkit/clustertest"
+	"cleave/internal/testkit/pgtest"
+)
+
+// Each read waits for a lock between its barrier and its snapshot. Meanwhile two commits are decided, and only the second is finished.
+func TestReadShowsNoCommitWithoutAnEarlierOne(t *testing.T) {
+	w := startWindows(t, 1, 8)
+	second, reader := w.Connect(1), w.Connect(1)
+	locker, direct := pgtest.Connect(t, w.StoreDSN("shared")), pgtest.Connect(t, w.StoreDSN("shared"))
+	const count = `SELECT count(*) FROM (SELECT n FROM crossed UNION ALL SELECT n FROM plain) every WHERE n > 0`
+	rows := 0
+	write := func(conn *pgx.Conn) {
+		rows++
+		runAll(t, conn, `BEGIN`, fmt.Sprintf(`INSERT INTO seen SELECT %d FROM pg_notify('decider', '')`, rows), fmt.Sprintf(`INSERT INTO crossed VALUES (%d)`, rows))
+	}
+	for name, statements := range map[string][]string{
+		"quick":        {count},
+		"in a block":   {`BEGIN`, count},
+		"that may err": {count + ` AND 1 / (n + 1) >= 0`},
+		"cursor":       {`BEGIN`, `DECLARE c CURSOR FOR ` + count, `FETCH c`},
+	} {
+		t.Run(name, func(t *testing.T) {
+			read := func() (got int, err error) {
+				defer func() { _, _ = reader.Exec(t.Context(), `ROLLBACK`) }()
+				for _, sql := range statements[:len(statements)-1] {
+					if _, err := reader.Exec(t.Context(), sql); err != nil {
+						return 0, err
+					}
+				}
+				err = reader.QueryRow(t.Context(), statements[len(statements)-1], pgx.QueryExecModeSimpleProtocol).Scan(&got)
+				return got, err
+			}
+			cuts := w.Metric("router-2", `cleave_read_cuts_total`)
+			got, err := read()
+			require.NoError(t, err)
+			require.Equal(t, rows, got)
+			require.InDelta(t, cuts, w.Metric("router-2", `cleave_read_cuts_total`), 0, "a read beside no commit has taken a cut")
+
+			write(second)
+			write(w.writer)
+			runAll(t, locker, `BEGIN`, `LOCK plain`)
+			answered := make(chan struct{})
+			go func() { got, err = read(); close(answered) }()
+			awaitBackend(t, direct, `wait_event = 'relation'`)
+			trap := w.Arm("commit/decided", clustertest.Pause)
+			first := start(w.writer, `COMMIT`)
+			require.Equal(t, "router-1", trap.Wait())
+			runAll(t, second, `COMMIT`)
+			runAll(t, locker, `ROLLBACK`)
+			<-answered
+			w.Resume("router-1")
+			require.NoError(t, <-first)
+			require.NoError(t, err)
+			require.Equal(t, rows, got)
+		})
+	}
+}
+
+// The first commit's router stops before it can stamp it. The listener's hears of both at once.
+func TestNotificationFollowsThatOfACommitWhichItsSenderHasSeen(t *testing.T) {
+	t.Parallel()
+	c := clustertest.Start(t, clustertest.Options{Stores: []string{"shared", "other"}, Routers: 3, Nodes: 1})
+	first, listener, second := c.Connect(0), c.Connect(1), c.Connect(2)
+	runAll(t, first, `CREATE TABLE here (n int); CREATE TABLE there (n int PRIMARY KEY)`)
+	c.Run("group", "create", "there", "--owner", "team", "--tables", "there")
+	c.Run("move", "there", "--to", "other")
+	c.Run("flip", "there")
+	runAll(t, first, `INSERT INTO here VALUES (0); INSERT INTO there SELECT 0 FROM pg_notify('news', '')`)
+	runAll(t, listener, `LISTEN news`)
+	c.Pause("router-2")
+	trap := c.Arm("commit/committed", clustertest.Pause)
+	done := start(first, `INSERT INTO here VALUES (1); INSERT INTO there SELECT 1 FROM pg_notify('news', 'cause')`)
+	require.Equal(t, "router-1", trap.Wait())
+	require.Equal(t, 1, number(t, second, `SELECT max(n) FROM there`))
+	runAll(t, second, `INSERT INTO here SELECT 2 FROM pg_notify('news', 'effect')`)
+	c.Resume("router-2")
+	for _, want := range []string{"cause", "effect"} {
+		n, err := listener.WaitForNotification(t.Context())
+		require.NoError(t, err)
+		require.Equal(t, want, n.Payload)
+	}
+	c.Resume("router-1")
+	require.NoError(t, <-done)
+}

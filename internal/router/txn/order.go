@@ -1,0 +1,109 @@
+package txn
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"slices"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+
+	"cleave/internal/commit/xact"
+	"cleave/internal/pg/wire"
+	"cleave/internal/store"
+)
+
+// A store finishes its participants in any order, while their deciders show them in the order of the decisions. So a snapshot
+// counts only if it has every commit that was decided by then. See models/order.pml.
+
+const (
+	// triesBeforeCut is how often a reader hopes for such a moment before it has one made.
+	triesBeforeCut = 2
+	// firstCutWait is how long it then waits before it hopes again. A deferred check may hold a gate while it waits for the reader's own rows.
+	firstCutWait = 300 * time.Millisecond
+)
+
+var errCutIsSlow = errors.New("the cut is slow")
+
+var orderCuts = promauto.NewCounter(prometheus.CounterOpts{
+	Name: "cleave_read_cuts_total", Help: "Cuts that reads of one store have asked for, because cross-store commits kept overlapping their snapshots.",
+})
+
+// Lags says whether a snapshot between two listings may lack such a commit. See barrier.Lags.
+func (tx *Tx) Lags(at *store.Store, before, after xact.Listing, tables []string) (bool, error) {
+	return tx.cluster.barrier.Lags(tx.ctx, at, before, after, tables)
+}
+
+// InOrder has a snapshot taken until one counts for the tables. Each call of take discards the last, and returns the listings around the new one.
+func (tx *Tx) InOrder(at *store.Store, tables []string, take func() (before, after xact.Listing, err error)) error {
+	for wait := firstCutWait; ; wait *= 4 {
+		for range triesBeforeCut {
+			before, after, err := take()
+			if err != nil {
+				return err
+			}
+			if lags, err := tx.Lags(at, before, after, tables); !lags {
+				return err
+			}
+		}
+		ctx, cancel := context.WithTimeoutCause(tx.ctx, wait, errCutIsSlow)
+		err := tx.onCut(ctx, at, tables, func(context.Context) error {
+			_, _, err := take()
+			return err
+		})
+		if cancel(); !errors.Is(err, errCutIsSlow) {
+			return err
+		}
+	}
+}
+
+func (tx *Tx) onCut(ctx context.Context, at *store.Store, tables []string, snapshot func(context.Context) error) error {
+	orderCuts.Inc()
+	placed := make([]xact.Table, len(tables))
+	for i, name := range tables {
+		placed[i] = xact.Table{Store: at, Name: name}
+	}
+	holds := slices.ContainsFunc(tx.participants, func(p *Participant) bool { return p.Writer || p.Locker })
+	return tx.cluster.cutter.DoPaced(ctx, placed, !holds, snapshot)
+}
+
+// OrderSnapshot has a participant take the one snapshot of its transaction in that way, unless it has.
+func (tx *Tx) OrderSnapshot(p *Participant, tables []string) error {
+	if p.ordered || !xact.CrossedByName(p.Store.Last().State, store.AllTables) {
+		return nil
+	}
+	restartable, taken := !p.begun, false
+	p.ordered = true
+	shown, err := tx.Exec(p, wire.Query{SQL: `SHOW transaction_deferrable`})
+	if err != nil || tx.Isolation == Serializable && string(shown[0].Rows[0][0]) == "on" { // it may wait for the very commits that a cut holds
+		return err
+	}
+	if !restartable {
+		return tx.onCut(tx.ctx, p.Store, tables, func(context.Context) error {
+			if taken {
+				return ErrMomentGone
+			}
+			taken = true
+			return tx.snapshot([]*Participant{p})
+		})
+	}
+	return tx.InOrder(p.Store, tables, func() (before, after xact.Listing, err error) {
+		if taken {
+			tx.Drop(p)
+		}
+		taken, p.ordered = true, true
+		if _, err = tx.Exec(p); err != nil { // from here on it keeps its primary
+			return before, after, err
+		}
+		if before, err = xact.List(tx.ctx, p.conn.Primary); err != nil {
+			return before, after, cmp.Or[error](context.Cause(tx.ctx), &wire.LostError{Cause: err.Error()})
+		}
+		listed, err := tx.Exec(p, wire.Query{SQL: xact.ListingSQL})
+		if err == nil {
+			after = xact.ParseListing(listed[0].Rows[0])
+		}
+		return before, after, err
+	})
+}
