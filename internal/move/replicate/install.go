@@ -72,6 +72,7 @@ func openStream(ctx context.Context, group int, from, to *store.Store, load bool
 func Remove(ctx context.Context, group int, s *store.Store) error {
 	c := setup{s, group, false}
 	for _, step := range []func() error{
+		func() error { return c.run(ctx, endOthersSQL, streamName(group)) }, // a paused mover would keep its locks
 		func() error { return c.run(ctx, `DELETE FROM cleave.streams WHERE group_id = $1`, group) },
 		func() error { return c.runForEach(ctx, "cleave.captured", `cleave.disarm_capture(relation)`) },
 		func() error { return c.runForEach(ctx, "cleave.loads", `cleave.empty_copy(group_id, relation)`) },

@@ -76,17 +76,19 @@ func (st *Stream) connect(ctx context.Context) (_ *session, err error) {
 	}
 	// Earlier terms can commit nothing now, but a paused mover would keep its snapshots and row locks.
 	for _, d := range []*side{s.from, s.to} {
-		if _, err = d.lead.Exec(s.ctx, `SELECT pg_terminate_backend(pid) FROM pg_stat_activity
-			WHERE datname = current_database() AND application_name = $1 AND pid <> pg_backend_pid()`, s.applicationName()); err != nil {
+		if _, err = d.lead.Exec(s.ctx, endOthersSQL, s.applicationName()); err != nil {
 			return nil, err
 		}
 	}
 	return s, nil
 }
 
-func (s *session) applicationName() string {
-	return fmt.Sprintf("cleave stream %d%s", s.group, s.options.label)
-}
+const endOthersSQL = `SELECT pg_terminate_backend(pid) FROM pg_stat_activity
+	WHERE datname = current_database() AND application_name = $1 AND pid <> pg_backend_pid()`
+
+func streamName(group int) string { return fmt.Sprint("cleave stream ", group) }
+
+func (s *session) applicationName() string { return streamName(s.group) + s.options.label }
 
 func (s *session) connectTo(at *store.Store) (*side, error) {
 	g, err := at.Await(s.ctx)
