@@ -4,11 +4,16 @@ package check
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
+	"io"
 	"maps"
+	"net"
 	"slices"
 	"strings"
 
+	"cleave/internal/base/sleep"
+	"cleave/internal/pg/sqlstate"
 	"cleave/internal/sql/analyze"
 	"cleave/internal/sql/catalog"
 	"cleave/internal/sql/dialect"
@@ -27,8 +32,23 @@ type move struct {
 	report         *Report
 }
 
-// Run checks a move of a group, from the catalogs, the stores' settings and the traffic.
+// Run checks a move of a group, from the catalogs, the stores' settings and the traffic. It begins again after a failover.
 func Run(ctx context.Context, stores *store.Set, groupName, target string) (*Report, error) {
+	for {
+		report, err := runOnce(ctx, stores, groupName, target)
+		if !lostConnection(err) || !sleep.For(ctx, store.Lease) {
+			return report, err
+		}
+	}
+}
+
+func lostConnection(err error) bool {
+	_, broken := errors.AsType[*net.OpError](err)
+	return broken || errors.Is(err, io.ErrUnexpectedEOF) || errors.Is(err, context.Canceled) || errors.Is(err, store.ErrDeposed) ||
+		strings.HasPrefix(sqlstate.Of(err), "57P")
+}
+
+func runOnce(ctx context.Context, stores *store.Set, groupName, target string) (*Report, error) {
 	m, err := plan(ctx, stores, groupName, target)
 	if err != nil {
 		return nil, err
