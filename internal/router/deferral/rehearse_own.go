@@ -31,9 +31,9 @@ func (d *Deferral) mayOrphan(p *analyze.Plan) bool {
 	return takesParents(p, deferrable) || p.Opaque && p.MayWrite && slices.ContainsFunc(d.Tx.View.Catalog.ForeignKeys, deferrable)
 }
 
-// takesParents says whether a statement, or a trigger of its, may delete the parents of such a key or set what that refers to.
+// takesParents says whether a statement, or a trigger or a cascade of its, may delete the parents of such a key or set what that refers to.
 func takesParents(p *analyze.Plan, such func(*catalog.ForeignKey) bool) bool {
-	return slices.ContainsFunc(p.Changes, func(change analyze.Change) bool {
+	return slices.ContainsFunc(slices.Concat(p.Changes, p.Actions), func(change analyze.Change) bool {
 		sets := func(c *catalog.Column) bool { return slices.Contains(change.Columns, change.Table.Column(c.Name)) }
 		return slices.ContainsFunc(slices.Concat(change.Table.ReferencedBy, change.Table.Root.ReferencedBy), func(key *catalog.ForeignKey) bool {
 			return such(key) && (change.Deleted || slices.ContainsFunc(key.ParentColumns, sets))

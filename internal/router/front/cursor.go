@@ -260,6 +260,9 @@ func (s *session) describeCursor(name string) error {
 }
 
 func (s *session) fetchCursor(name string, maxRows uint32) error {
+	if err := s.Deferral.MakeWay(&state.Request{Statement: analyze.Statement{Plan: &analyze.Plan{Kind: analyze.Fetch}}}); err != nil {
+		return err
+	}
 	p, source, err := s.findCursor(name)
 	if err != nil {
 		return err

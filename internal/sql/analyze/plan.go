@@ -103,6 +103,7 @@ type Plan struct {
 	Unproven []*catalog.ForeignKey
 
 	Changes       []Change  // its deletes and updates, and those of its functions, but not what foreign keys make of them
+	Actions       []Change  // what they do make of them
 	AfterTriggers []Trigger // that it may fire and that cannot be deferred
 
 	Opaque        bool // may touch tables that are not listed

@@ -153,8 +153,10 @@ func (a *analysis) write(s scope, r *catalog.Relation, events catalog.Event, col
 			a.noteSteady(s, check.Uses, nil)
 		}
 	}
-	if !s.acting {
-		a.noteChanges(r, events, columns)
+	if s.acting {
+		a.plan.Actions = append(a.plan.Actions, changesOf(r, events, columns)...)
+	} else {
+		a.plan.Changes = append(a.plan.Changes, changesOf(r, events, columns)...)
 	}
 	a.foreignKeys(s, r, events, columns)
 	if r.Root != r {
@@ -228,14 +230,15 @@ func (a *analysis) widthOf(s scope, query *pg.SelectStmt) (width int) {
 	return width
 }
 
-func (a *analysis) noteChanges(r *catalog.Relation, events catalog.Event, columns []string) {
+func changesOf(r *catalog.Relation, events catalog.Event, columns []string) (changes []Change) {
 	if events&catalog.Delete != 0 {
-		a.plan.Changes = append(a.plan.Changes, Change{Table: r, Deleted: true})
+		changes = append(changes, Change{Table: r, Deleted: true})
 	}
 	if events&catalog.Update != 0 {
 		set := slices.DeleteFunc(slices.Clone(r.Columns), func(c *catalog.Column) bool { return columns != nil && !slices.Contains(columns, c.Name) })
-		a.plan.Changes = append(a.plan.Changes, Change{Table: r, Columns: set})
+		changes = append(changes, Change{Table: r, Columns: set})
 	}
+	return changes
 }
 
 func (a *analysis) writeView(s scope, r *catalog.Relation, events catalog.Event, columns []string) {
