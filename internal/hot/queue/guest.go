@@ -61,12 +61,25 @@ func (q *Queue) staysLong(t *txn, now time.Time) bool {
 	return now.Sub(t.arrived) > min(max(leastStay, stayTrips*q.tempo.recent(now)), longHold)
 }
 
+// noteJam takes a request that waits as any holder's does. A guest then waits for its further rows' batches, which may be waiting for it.
+func (a *advance) noteJam(t *txn) {
+	if t.visits != nil && a.now.Sub(t.since) > gatherFor &&
+		slices.ContainsFunc(t.rows, func(r *row) bool { return len(r.batches) > 0 && r.batches[0].ready }) {
+		a.jammed = a.passes + 1
+	}
+}
+
+// isAwaited says whether batches wait for a guest. In a jam they wait for none that is waiting itself, perhaps behind the jammed one.
+func (q *Queue) isAwaited(t *txn, now time.Time) bool {
+	return !q.staysLong(t, now) && (t.Want != Hold || q.jammed < q.passes)
+}
+
 // hasGuest says whether a row is held only by one.
 func (r *row) hasGuest() bool { return len(r.holders) == 1 && slices.Contains(r.holders[0].visits, r) }
 
 // keptFrom says whether a member must wait for a row's holders.
 func (a *advance) keptFrom(t *txn, r *row) bool {
-	return r.heldByOthers(t) && (!r.hasGuest() || a.staysLong(r.holders[0], a.now))
+	return r.heldByOthers(t) && (!r.hasGuest() || !a.isAwaited(r.holders[0], a.now))
 }
 
 // mayBeGuest says whether a request is served as a guest's. That gains nothing where no member is about.
@@ -170,7 +183,7 @@ func (a *advance) welcome(t *txn) (lockers []uint32) {
 
 // awaitsGuests says whether a batch that could have its turn must first let guests have its rows.
 func (q *Queue) awaitsGuests(now time.Time, b *Batch) bool {
-	if slices.ContainsFunc(b.rows, func(r *row) bool { return r.hasGuest() && !q.staysLong(r.holders[0], now) }) {
+	if slices.ContainsFunc(b.rows, func(r *row) bool { return r.hasGuest() && q.isAwaited(r.holders[0], now) }) {
 		return true
 	}
 	return b.parked == 0 && slices.ContainsFunc(q.line, func(t *txn) bool {

@@ -9,6 +9,7 @@ func (a *advance) hold(t *txn) {
 	if a.host(t) {
 		return
 	}
+	a.noteJam(t)
 	ready := true
 	for _, r := range t.rows {
 		ready = a.mayHold(t, r) && ready

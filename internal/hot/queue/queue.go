@@ -232,6 +232,7 @@ type Queue struct {
 	passes   uint64
 	grants   uint64    // how many holders have had their rows
 	vacated  uint64    // the pass that follows the last holder's end
+	jammed   uint64    // the pass that follows the last in which a guest waited for batches
 	joined   time.Time // when a member last asked for anything
 	overdue  time.Time // when one was last found to have used up its preparedPatience
 	tempo    tempo

@@ -24,3 +24,27 @@ func TestARowIsLookedAtAnewOnceItsTableHasBeenAway(t *testing.T) {
 	q.Departed("")
 	require.IsType(t, Scout{}, order(3))
 }
+
+func TestABatchGivesWayToAGuestThatWaitsForIt(t *testing.T) {
+	q, now, rows := New(), time.Unix(1e9, 0), []string{"first", "second"}
+	next := func() Action {
+		actions, _ := q.Advance(now)
+		require.Len(t, actions, 1)
+		return actions[0]
+	}
+	q.Ask(now, 1, Request{Want: Commit, Rows: rows})
+	require.IsType(t, Scout{}, next())
+	for _, row := range rows {
+		q.Seen(now, row, Sighting{Version: 7})
+	}
+	start, _ := next().(Start)
+	q.Ask(now, 2, Request{Want: Hold, Rows: rows[:1], Guest: true})
+	require.Equal(t, Answer{ID: 2, Lockers: []uint32{0}}, next())
+	q.Ready(now, start.Batch)
+
+	q.Ask(now, 2, Request{Want: Hold, Rows: rows[1:], Guest: true, Unreported: true, Further: true})
+	now = now.Add(leastStay / 4)
+	require.Equal(t, Turn{Batch: start.Batch}, next())
+	q.Done(now, start.Batch, Outcome{})
+	require.Equal(t, Answer{ID: 2}, next())
+}
