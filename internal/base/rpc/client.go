@@ -86,6 +86,16 @@ func (c *Client) Choose(stores ...int) *Peer {
 	return nil
 }
 
+// Peers returns the coordinators that answer.
+func (c *Client) Peers() (live []*Peer) {
+	for i := range c.peers {
+		if p := c.peers[i].Load(); p != nil {
+			live = append(live, p)
+		}
+	}
+	return live
+}
+
 // Reaches says whether the coordinator has lately said that it reaches all the stores.
 func (p *Peer) Reaches(stores ...int) bool {
 	reach := *p.reach.Load()

@@ -33,7 +33,7 @@ import (
 
 const (
 	tickEvery = time.Millisecond
-	maxKnown  = 16 << 10 // Specs, Origins, and abandoned transactions
+	maxKnown  = 16 << 10 // Specs, Origins, outcomes, and abandoned transactions
 )
 
 // Picture is who owns what, as of one moment.
@@ -74,6 +74,7 @@ type Service struct {
 	watches sync.Map // by store and table
 	specs   *lru.Cache[Ref, *shape.Spec]
 	origins *lru.Cache[Ref, *origin]
+	kept    *lru.Cache[string, *kept] // by xact.ID
 	events  chan func(now time.Time)
 
 	queue    *queue.Queue
@@ -121,6 +122,7 @@ func NewService(c Cluster) *Service {
 	s.others = barrier.Ignoring(c.Stores, s.order.has)
 	s.specs, _ = lru.New[Ref, *shape.Spec](maxKnown)
 	s.abandoned, _ = lru.New[queue.ID, struct{}](maxKnown)
+	s.kept, _ = lru.New[string, *kept](maxKnown)
 	s.origins, _ = lru.New[Ref, *origin](maxKnown)
 	s.drawers.Init = s.initDrawer
 	s.queue.Fits = func(leader, other queue.ID) bool {
@@ -138,6 +140,7 @@ func NewService(c Cluster) *Service {
 // Serve takes the routers' requests.
 func (s *Service) Serve(server *rpc.Server) {
 	server.Handle(method, s.handle)
+	server.Handle(recallMethod, s.recall)
 	server.Handle(expectMethod, s.expect)
 }
 
@@ -192,6 +195,7 @@ func (s *Service) handle(ctx context.Context, request []byte) ([]byte, error) {
 	case !s.resolve(c):
 		return encode(&Reply{Unknown: true}), nil
 	default:
+		defer s.keep(c)()
 		s.awaitWatches(c)
 		s.post(func(now time.Time) { s.ask(now, c) })
 	}

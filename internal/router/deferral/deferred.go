@@ -131,7 +131,7 @@ func (d *Deferral) CommitDeferred(voters []*txn.Participant) (err error) {
 			return d.refusalOf(reply, err, len(voters) == 0)
 		})
 		if lost && err == nil {
-			err = d.awaitBatch(stores)
+			reply.Outcomes, err = d.awaitBatch(stores, r.Deferred.ID)
 		}
 		if err != nil && reply.Verdict == queue.Impatient && r.Reader && len(voters) == 0 { // it waits in the store, where a deadlock can be seen
 			return ErrAlone
@@ -268,16 +268,19 @@ func (d *Deferral) mayRunAlone() bool {
 	return !d.has(func(item *deferred) bool { return !d.Out.Unsent(item.mark) })
 }
 
-// awaitBatch waits for the prepared participants of a batch whose decision the router has had to look up.
-func (d *Deferral) awaitBatch(stores []*store.Store) error {
+// awaitBatch waits for the prepared participants of a batch whose decision the router has had to look up, and returns what its holes need.
+func (d *Deferral) awaitBatch(stores []*store.Store, id xact.ID) ([]batch.Result, error) {
 	ctx, cancel := context.WithTimeout(d.Life, store.HoldLimit)
 	defer cancel()
 	for _, at := range stores { // a barrier gives up sooner than a commit should
 		if err := at.Retry(ctx, func(*store.Grant) error { return d.Tx.AwaitBarrierAt(ctx, at, txn.WholeStore) }); err != nil {
-			return txn.OutcomeUnknown(at, err)
+			return nil, txn.OutcomeUnknown(at, err)
 		}
 	}
-	return nil
+	if !d.HasHoles() {
+		return nil, nil
+	}
+	return d.hot.queue.Recall(id), nil
 }
 
 // takeOutcomes fills the holes of a transaction that is committed.
