@@ -254,7 +254,23 @@ func (r *run) measure(ctx context.Context) (ev Event) {
 	} else {
 		ev.Err, ev.Drain = err, time.Since(start)
 	}
+	for _, at := range r.Stores.All() {
+		if isShaken(at) {
+			ev.Shaken = at.Name
+		}
+	}
 	return ev
+}
+
+// isShaken says whether writes may be waiting for a store's next primary, or behind those that have.
+func isShaken(at *store.Store) bool {
+	select {
+	case <-at.Down():
+		return false
+	default:
+		g := at.Last()
+		return g != nil && (at.Index == 0 || g.State.Seeded) && (!g.Valid() || time.Since(g.Since) < backlogLasts)
+	}
 }
 
 // blockers returns the writers that a hold would not drain. Where writers queue for a row, the one whose turn it is may be

@@ -34,6 +34,10 @@ const (
 
 	crowdsAge = 5 * time.Second // a writer that is younger than this may only be queueing in a crowd
 
+	// The writes that a failover has held must not meet a flip's hold too. A store that keeps faltering delays each attempt only so long.
+	backlogLasts = time.Second
+	awaitCalmFor = 3 * time.Second
+
 	// A flip waits for the slow writers that it finds. But if others keep taking their place, or it keeps backing off for writers,
 	// one that may evict gives them a short grace and then fails them.
 	evictAfterRelays   = 2
@@ -71,6 +75,7 @@ type Event struct {
 	Blocker string        // Measure: a writer that has been open for longer than any stall may last
 	Relayed bool          // Measure: the blockers that were last waited for have all ended
 	Crowded bool          // Measure: the routers will refuse the writers that queue for a hot row
+	Shaken  string        // Measure: a store that is failing over, or has just done so
 	Drain   time.Duration // Measure: how long the drain took, or would take if Backlog
 	Backlog bool          // Measure: the drain did not end within the limit
 	Moved   bool          // Settle: the hand-over had won
@@ -93,6 +98,7 @@ type Flip struct {
 	began   time.Duration // when the current stall began
 
 	blocked  time.Duration // how long it has waited for slow writers without a break
+	shaken   time.Duration // how long this attempt has waited for failovers
 	measured time.Duration // when it last looked
 
 	unmeasured       int // how often a look has failed, as it does after DDL
@@ -181,11 +187,14 @@ func (f Flip) afterMeasure(ev Event) (Flip, Action) {
 	case ev.Drain > budget:
 		f.Dragged += waited
 		f.Waiting = fmt.Sprintf("waiting for a drain under %v; the last took %v", budget.Round(time.Millisecond), ev.Drain.Round(time.Millisecond))
+	case ev.Shaken != "" && f.shaken < awaitCalmFor:
+		f.shaken += waited
+		f.Waiting = "waiting for store " + ev.Shaken + " to recover"
 	case ev.At-f.checked > checkLasts:
 		return f.ask(Action{Step: Check})
 	default:
 		f.Attempts++
-		f.sheds = ev.Crowded
+		f.sheds, f.shaken = ev.Crowded, 0
 		f.began, f.evicts = ev.At, crowded || f.mayEvict && f.backOffs >= evictAfterBackOffs
 		return f.ask(Action{Step: Hold, Limit: f.patience()})
 	}

@@ -87,6 +87,8 @@ func parseEvent(t *testing.T, line string) (ev cutover.Event) {
 	ev.At = duration(took)
 	switch kind {
 	case "ok", "reopened":
+	case "shaken":
+		ev.Shaken = detail
 	case "error", "refusal":
 		ev.Err, ev.Refusal = errors.New(detail), kind == "refusal"
 	case "drained":
