@@ -92,8 +92,11 @@ func (t *Turn) Carry(ctx context.Context, to *store.Store, name string) error {
 	if len(publications) == 0 {
 		return t.Forget(ctx, to)
 	}
-	if err := t.source.QueryRow(ctx, `SELECT ARRAY(SELECT slot::text FROM cleave.feed_readers)`).Scan(&slots); err != nil { // after the digest
-		return err
+	var unused string // a subscription that is made after the flip would list none of the tables, and skip their changes
+	err = t.source.QueryRow(ctx, `SELECT ARRAY(SELECT slot::text FROM cleave.feed_readers), (SELECT coalesce(min(slot::text), '') FROM cleave.feed_origins JOIN pg_replication_slots ON slot_name = slot
+		WHERE confirmed_flush_lsn <= start AND NOT active AND wal_status <> 'lost' AND slot ~ format('_g%se\d+$', $1::int))`, t.group).Scan(&slots, &unused) // after the digest
+	if err != nil || unused != "" {
+		return orElse(err, "waiting for a reader to begin on slot %s, from the last flip; drop the slot if it has none", unused)
 	}
 	for _, slot := range slots {
 		if firstCopy.MatchString(slot) {

@@ -9,15 +9,12 @@ import (
 	"maps"
 	"regexp"
 	"slices"
-	"strings"
 	"time"
 
 	"github.com/jackc/pgx/v5"
 	"github.com/jackc/pgx/v5/pgxpool"
 
-	"cleave/internal/base/config"
 	"cleave/internal/base/sleep"
-	"cleave/internal/pg/literal"
 	"cleave/internal/store"
 	"cleave/internal/store/fence"
 	"cleave/internal/store/group"
@@ -31,7 +28,7 @@ func hiddenSlot(group int) string { return fmt.Sprint("cleave_feed_", group) }
 // firstCopy matches the slots by which a subscriber copies a table.
 var firstCopy = regexp.MustCompile(`^pg_\d+_sync_\d+`)
 
-// Feed is one reader's way on, in a group's new owner. Slots whose names differ only in cleave's ending are taken for one reader's if any of them is idle.
+// Feed is one reader's way on, in a group's new owner. Slots that flips have made of one slot become one again if any of them is idle.
 type Feed struct {
 	Slot         string   `json:"slot"`
 	Publications []string `json:"publications"`
@@ -46,6 +43,7 @@ type Feed struct {
 	Hidden   string   `json:"-"`
 	Until    *string  `json:"-"` // where the group's events end in the old store's log
 	Timeline string   `json:"-"`
+	Sources  []string `json:"-"` // all the old slots
 }
 
 // Resume follows a flip. It waits until each reader has confirmed all that the old owner published, and returns their new slots.
@@ -62,8 +60,8 @@ func Resume(ctx context.Context, stores *store.Set, name string, show func(strin
 	if err != nil {
 		return nil, err
 	}
-	rows, _ := db.Query(ctx, `SELECT slot, publications::text[], source, source_slot, store, coalesce(dropped, ''), unread::text[], coalesce(lost, ''), hidden, until::text, timeline
-		FROM cleave.arriving_feeds, cleave.meta WHERE group_id = $1 ORDER BY 1`, g.ID)
+	rows, _ := db.Query(ctx, `SELECT slot, publications::text[], source, source_slot, store, coalesce(dropped, ''), unread::text[], coalesce(lost, ''), hidden, until::text, timeline, sources
+		FROM cleave.arriving_feeds LEFT JOIN cleave.feed_origins USING (slot), cleave.meta WHERE group_id = $1 ORDER BY 1`, g.ID)
 	feeds, err := pgx.CollectRows(rows, pgx.RowToAddrOfStructByPos[Feed])
 	if err != nil {
 		return nil, err
@@ -108,7 +106,7 @@ func enlist(ctx context.Context, stores *store.Set, owner *store.Store, group in
 		return err
 	}
 	var source, suffix, until, timeline string
-	var originals, readers map[string]string
+	var originals, readers, origins map[string]string
 	err = db.QueryRow(ctx, `SELECT source, suffix, jsonb_object_agg(name, original) FROM cleave.feed_carries JOIN cleave.arriving_publications USING (group_id)
 		WHERE group_id = $1 AND group_id NOT IN (SELECT group_id FROM cleave.arriving_feeds) GROUP BY 1, 2`, group).Scan(&source, &suffix, &originals)
 	if errors.Is(err, pgx.ErrNoRows) {
@@ -122,8 +120,10 @@ func enlist(ctx context.Context, stores *store.Set, owner *store.Store, group in
 	}
 	err = old.Retry(ctx, func(g *store.Grant) error {
 		return g.Durably(ctx, func(conn *pgx.Conn) error {
-			err := conn.QueryRow(ctx, `SELECT readers, until::text, timeline FROM cleave.feed_turns JOIN cleave.authority USING (group_id)
-				WHERE group_id = $1 AND state = 'follower'`, group).Scan(&readers, &until, &timeline)
+			err := conn.QueryRow(ctx, `SELECT readers, until::text, timeline,
+					(SELECT jsonb_object_agg(name, coalesce(o.origin, CASE WHEN first THEN name ELSE name || ' ' || store END))
+					FROM cleave.meta, jsonb_object_keys(readers) name LEFT JOIN cleave.feed_origins o ON slot = name)
+				FROM cleave.feed_turns JOIN cleave.authority USING (group_id) WHERE group_id = $1 AND state = 'follower'`, group).Scan(&readers, &until, &timeline, &origins)
 			return cmp.Or(err, store.Sync(ctx, conn))
 		})
 	})
@@ -131,31 +131,37 @@ func enlist(ctx context.Context, stores *store.Set, owner *store.Store, group in
 		return err
 	}
 	var successors, slots, publications []string
-	idle, taken := map[string]bool{}, map[string]bool{}
+	idle, taken := map[string]bool{}, map[string]string{} // by origin; the origin of each new slot
+	shared := map[string]string{}                         // the one new slot of an origin with an idle one
 	for slot, command := range readers {
-		stem := carried.ReplaceAllString(slot, "")
-		idle[stem] = idle[stem] || command == ""
+		idle[origins[slot]] = idle[origins[slot]] || command == ""
 	}
 	for _, slot := range slices.Sorted(maps.Keys(readers)) {
-		command, stem := readers[slot], carried.ReplaceAllString(slot, "")
+		command, origin := readers[slot], origins[slot]
 		next, err := successor(slot, suffix)
-		if taken[next] && !idle[stem] { // each is known to read its own publications
-			next, err = successor(slot+"_", suffix[1:])
+		for longer := slot + "_"; err == nil && taken[next] != ""; longer += "_" {
+			next, err = successor(longer, suffix[1:])
 		}
 		if err != nil { // it came too late to be refused
 			next = fmt.Sprintf("feed_%x%s", crc32.ChecksumIEEE([]byte(slot)), suffix)
 		}
+		next = cmp.Or(shared[origin], next)
 		for publication, original := range originals {
 			if mayRead(command, original) && !firstCopy.MatchString(slot) {
-				taken[next] = true
+				if taken[next] = origin; idle[origin] {
+					shared[origin] = next
+				}
 				successors, slots, publications = append(successors, next), append(slots, slot), append(publications, publication)
 			}
 		}
 	}
-	_, err = db.Exec(ctx, `INSERT INTO cleave.arriving_feeds (slot, group_id, publications, source, source_slot, unread, hidden, until, timeline)
+	_, err = db.Exec(ctx, `WITH noted AS (
+			INSERT INTO cleave.feed_origins SELECT next, $9::jsonb ->> next, array_agg(DISTINCT slot) FROM unnest($2::text[], $3::text[]) r (next, slot) GROUP BY next
+			ON CONFLICT (slot) DO UPDATE SET (origin, sources) = (excluded.origin, excluded.sources))
+		INSERT INTO cleave.arriving_feeds (slot, group_id, publications, source, source_slot, unread, hidden, until, timeline)
 		SELECT next, group_id, array_agg(DISTINCT publication), source, max(slot), array_agg(DISTINCT slot), $5, $6::text::pg_lsn, $7
 		FROM cleave.feed_carries, unnest($2::text[], $3::text[], $4::text[]) r (next, slot, publication) WHERE group_id = $1 AND suffix = $8
-		GROUP BY next, group_id ON CONFLICT DO NOTHING`, group, successors, slots, publications, hiddenSlot(group), until, timeline, suffix)
+		GROUP BY next, group_id ON CONFLICT DO NOTHING`, group, successors, slots, publications, hiddenSlot(group), until, timeline, suffix, taken)
 	return err
 }
 
@@ -233,7 +239,8 @@ func (f *Feed) release(ctx context.Context, db *pgxpool.Pool, group int) error {
 		}
 	}
 	var found bool
-	if err := db.QueryRow(ctx, `SELECT $1 IN (SELECT slot_name FROM pg_replication_slots)`, f.Slot).Scan(&found); err != nil || found {
+	if err := db.QueryRow(ctx, `WITH noted AS (UPDATE cleave.feed_origins SET start = confirmed_flush_lsn FROM pg_replication_slots WHERE slot = $1 AND slot_name = $2)
+		SELECT $1 IN (SELECT slot_name FROM pg_replication_slots)`, f.Slot, f.Hidden).Scan(&found); err != nil || found {
 		return err
 	}
 	f.Lost = fmt.Sprintf("store %s has lost the slot that it kept for it, as in a failover", f.Store)
@@ -247,26 +254,6 @@ func Warnings(ctx context.Context, db *pgxpool.Pool) (warnings []string, err err
 		"store %s keeps its log for the feeds of group %s; run `cleave feeds %2$s` after the flip, or with --forget in its place",
 		"the reader of slot %s must copy the tables of group %s afresh: %s; then run `cleave feeds %2$s --forget`").Scan(&warnings)
 	return warnings, err
-}
-
-// Advice says what the feed's reader must do.
-func (f *Feed) Advice(c *config.Cluster) string {
-	if f.Dropped != "" {
-		return fmt.Sprintf("Slot %s of store %s was dropped before it was seen to be read to its end. If you know that it was, its reader goes on with slot %s and publications %s in store %s. "+
-			"Otherwise drop that slot too, and have any reader copy the tables afresh.", f.Dropped, f.Source, f.Slot, strings.Join(f.Publications, ", "), f.Store)
-	}
-	var routers []string
-	for _, r := range c.Routers {
-		routers = append(routers, r.Addr)
-	}
-	url := "postgres://USER:PASSWORD@" + strings.Join(routers, ",") + "/" + c.Database + "?options=--cleave.store%3D" + f.Store
-	var quoted []string
-	for _, name := range f.Publications {
-		quoted = append(quoted, pgx.Identifier{name}.Sanitize())
-	}
-	return fmt.Sprintf("The reader of slot %s has all that store %s published of the group. It must now also read slot %s in store %s, with no first copy. A subscriber runs:\n"+
-		"  CREATE SUBSCRIPTION %[3]s CONNECTION %[5]s PUBLICATION %s WITH (create_slot = false, copy_data = false);",
-		f.SourceSlot, f.Source, f.Slot, f.Store, literal.Text(url), strings.Join(quoted, ", "))
 }
 
 func locate(ctx context.Context, stores *store.Set, name string) (group.Group, group.Place, error) {

@@ -24,15 +24,20 @@ func (x *Executor) truncateAcross(homes []*store.Store, r *state.Request) (tag s
 		}
 		share.Portal.Describe = r.Portal.Describe && i == 0
 		p := x.Tx.Participant(at)
+		var parents []string
 		for _, rel := range r.Writes {
 			if x.Tx.View.Place(rel.Group).Store == at {
 				p.NoteTable(rel)
+				if slices.ContainsFunc(rel.ReferencedBy, func(key *catalog.ForeignKey) bool { return x.Tx.View.Place(key.Child.Group).Store != at }) {
+					parents = append(parents, rel.Qualified)
+				}
 			}
 		}
 		if r.Opaque {
 			p.NoteWrite(store.AllTables)
 		}
-		hushed, err := x.Tx.Exec(p, x.Broadcasting(), wire.Text(`SELECT cleave.hush_placeholders($1, $2)`, x.Token(), literal.Array(x.placeholdersIn(at, r.Writes))))
+		hushed, err := x.Tx.Exec(p, x.Broadcasting(), wire.Text(`SELECT cleave.hush_placeholders($1, $2)`, x.Token(), literal.Array(x.placeholdersIn(at, r.Writes))),
+			wire.Text(`SELECT cleave.refuse_published_truncate($1)`, literal.Array(parents)))
 		if err != nil {
 			return "", err
 		}

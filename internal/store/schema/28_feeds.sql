@@ -29,6 +29,14 @@ CREATE TABLE cleave.arriving_feeds (
     lost         text
 );
 
+-- What is remembered of those slots afterwards.
+CREATE TABLE cleave.feed_origins (
+    slot    name PRIMARY KEY,
+    origin  text NOT NULL, -- the slot that its reader began with, and that slot's store unless it is the first
+    sources text[],        -- the slots that it continues
+    start   pg_lsn
+);
+
 CREATE VIEW cleave.held_feeds AS
 SELECT group_id FROM cleave.feed_carries WHERE plan IS NOT NULL UNION SELECT group_id FROM cleave.arriving_feeds WHERE lost IS NULL;
 

@@ -36,3 +36,16 @@ BEGIN
         END IF;
     END LOOP;
 END $$;
+
+-- Takes tables whose children are in other stores, and so in other feeds. A subscriber that has their keys cannot truncate them alone.
+CREATE FUNCTION cleave.refuse_published_truncate(parents text[]) RETURNS void LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
+DECLARE
+    sent record;
+BEGIN
+    FOR sent IN SELECT pubname, parent FROM pg_publication, pg_get_publication_tables(pubname) t, unnest(parents) parent
+        WHERE pubtruncate AND parse_ident(parent) IN (parse_ident(t.relid::regclass::text), parse_ident(pg_partition_root(t.relid)::text))
+    LOOP
+        RAISE feature_not_supported USING
+            MESSAGE = format('publication %I would send the TRUNCATE of %s without that of its child in another store', sent.pubname, sent.parent), HINT = 'Use DELETE.';
+    END LOOP;
+END $$;

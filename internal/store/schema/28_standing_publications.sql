@@ -81,6 +81,32 @@ BEGIN
     END LOOP;
 END $$;
 
+-- A CREATE TABLE AS has written its rows before a list can have the table. So they are taken out, and put in again once it does.
+CREATE FUNCTION cleave.publish_first_rows(rel regclass) RETURNS void LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
+DECLARE
+    written refcursor;
+    one     record;
+BEGIN
+    IF pg_relation_size(rel) = 0 OR NOT EXISTS (SELECT FROM cleave.unpublished JOIN pg_publication p ON p.oid = publication WHERE relation = rel) THEN
+        RETURN;
+    ELSIF EXISTS (SELECT FROM pg_class c JOIN pg_publication_namespace ON pnnspid = relnamespace WHERE c.oid = rel)
+        OR (SELECT relhastriggers OR relhasrules OR relhasindex OR relhassubclass OR relrowsecurity OR relchecks > 0 FROM pg_class WHERE oid = rel)
+        OR EXISTS (SELECT FROM pg_attrdef WHERE adrelid = rel UNION ALL SELECT FROM pg_statistic_ext WHERE stxrelid = rel) -- code, which must not get these rights
+    THEN
+        RAISE feature_not_supported USING MESSAGE = format('a publication of table %s would not get its first rows', rel),
+            HINT = 'Make it WITH NO DATA, and then insert them.';
+    END IF;
+    OPEN written FOR EXECUTE format('SELECT coalesce(t.*) AS whole FROM %s t', rel);
+    EXECUTE format('DELETE FROM %s', rel);
+    PERFORM cleave.fill_publications();
+    LOOP
+        FETCH written INTO one;
+        EXIT WHEN NOT FOUND;
+        EXECUTE format('INSERT INTO %s SELECT ($1).*', rel) USING one.whole;
+    END LOOP;
+    CLOSE written;
+END $$;
+
 CREATE FUNCTION cleave.follow_publications() RETURNS event_trigger LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
 BEGIN
     IF NOT EXISTS (SELECT FROM cleave.whole_publications UNION ALL SELECT FROM cleave.listed_schemas UNION ALL SELECT FROM pg_publication_namespace) THEN
@@ -92,6 +118,7 @@ BEGIN
         RAISE feature_not_supported USING MESSAGE = 'this publication stands for all tables, or for all of a schema, so nothing can be taken out of it',
             HINT = 'Make another with the tables that you want.';
     END IF;
+    PERFORM cleave.publish_first_rows(objid) FROM pg_event_trigger_ddl_commands() WHERE command_tag IN ('CREATE TABLE AS', 'SELECT INTO');
     PERFORM cleave.refuse_unfed_tables(), cleave.fill_publications();
 END $$;
 
@@ -114,4 +141,4 @@ BEGIN
     END LOOP;
 END $$;
 
-REVOKE ALL ON FUNCTION cleave.refuse_unfed_tables, cleave.coming_group, cleave.alter_publication, cleave.fill_publications, cleave.list_schemas_of FROM PUBLIC;
+REVOKE ALL ON FUNCTION cleave.publish_first_rows, cleave.refuse_unfed_tables, cleave.coming_group, cleave.alter_publication, cleave.fill_publications, cleave.list_schemas_of FROM PUBLIC;

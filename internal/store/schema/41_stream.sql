@@ -166,14 +166,16 @@ BEGIN
 END $$;
 
 -- Comes before a table is read again, so its subscribers must empty theirs too. TRUNCATE refuses a table that a foreign key
--- references, even in the replica role.
+-- references, even in the replica role. That of an opened view would reach its schema's subscribers.
 CREATE FUNCTION cleave.empty_table(rel oid) RETURNS void LANGUAGE plpgsql SET lock_timeout = '100ms' AS $$
 DECLARE
     failed oid[] := ARRAY(SELECT indexrelid FROM cleave.failed_indexes WHERE indrelid = rel); -- which TRUNCATE makes valid
 BEGIN
     IF pg_relation_size(rel) = 0 THEN
         RETURN;
-    ELSIF EXISTS (SELECT FROM pg_constraint WHERE confrelid = rel AND conrelid <> rel) THEN
+    ELSIF EXISTS (SELECT FROM pg_constraint WHERE confrelid = rel AND conrelid <> rel)
+        OR EXISTS (SELECT FROM pg_class JOIN pg_publication_namespace ON pnnspid = relnamespace WHERE pg_class.oid = rel AND relrewrite <> 0)
+    THEN
         PERFORM cleave.as_owner(rel, true, 'DELETE FROM pg_temp.cleave_table');
     ELSE
         PERFORM cleave.take_table(rel), cleave.maintain(rel, format('TRUNCATE ONLY %s', rel::regclass));

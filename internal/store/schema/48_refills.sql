@@ -63,10 +63,6 @@ BEGIN
             HINT = 'Give it a unique index on plain columns, with no WHERE.';
     END IF;
     PERFORM cleave.open_view(rel);
-    IF EXISTS (SELECT FROM pg_publication_tables WHERE (schemaname, tablename) = ((SELECT nspname FROM pg_namespace WHERE oid = view.relnamespace), view.relname)) THEN
-        RAISE feature_not_supported USING MESSAGE = format('materialized view %s reads another store, and its schema''s subscribers would get its rows', rel),
-            HINT = 'Put it in a schema that is not published.';
-    END IF;
     EXECUTE format('LOCK %s IN EXCLUSIVE MODE', rel);
     RETURN pg_get_userbyid(view.relowner);
 END $$;

@@ -1,5 +1,4 @@
 #!/usr/bin/python3
-# Expected to fail, by a race.
 """A subscriber gets all rows, although its first copy has yet to begin at a flip."""
 import os
 import pathlib

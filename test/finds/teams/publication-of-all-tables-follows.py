@@ -43,7 +43,7 @@ with plain(settings="-c wal_level=logical -c max_prepared_transactions=50") as u
     app.execute("CREATE MATERIALIZED VIEW items AS SELECT count(*) FROM item")
     c("group", "create", "g", "--owner", "g", "--tables", "item,log")
     c("move", "g", "--to", "s1")
-    advice = re.search("CREATE SUBSCRIPTION .*'(.*)'.*", c("flip", "g", "--carry-feeds", timeout=600).stdout.replace("USER:PASSWORD", "app:pw"))
+    advice = re.search("CREATE SUBSCRIPTION .*?'(.*?)'.*", c("flip", "g", "--carry-feeds", timeout=600).stdout.replace("USER:PASSWORD", "app:pw"))
     subscriber.execute(advice[0])
     expect("a materialized view, which no publication has, moves too", [(1,)], answer(connect(advice[1]), "SELECT count(*) FROM items"))
     app.execute("CREATE TABLE born (id int); CREATE TABLE log_1 PARTITION OF log DEFAULT; CREATE SCHEMA last CREATE TABLE t (id int); ALTER TABLE born SET SCHEMA later")

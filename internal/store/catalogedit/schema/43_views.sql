@@ -1,10 +1,15 @@
 -- A materialized view takes no INSERT. So a transaction makes it a table, which no other transaction sees, and makes it a view again before it commits.
+-- Meanwhile it passes for the target of a rewrite, whose rows logical decoding skips. That mark keeps its replica identity, since a published table needs one for DELETE.
 CREATE FUNCTION cleave.open_view(rel oid) RETURNS void LANGUAGE sql SET search_path = pg_catalog, pg_temp AS $$
-    UPDATE pg_class SET relkind = 'r', relhasrules = false, relispopulated = true WHERE oid = rel
+    WITH opened AS (UPDATE pg_class SET relkind = 'r', relhasrules = false, relispopulated = true, relreplident = 'f',
+        relrewrite = CASE relrewrite WHEN 0 THEN ascii(relreplident)::oid ELSE relrewrite END WHERE oid = rel RETURNING reltoastrelid)
+    UPDATE pg_class SET relrewrite = rel WHERE oid = (TABLE opened)
 $$;
 
 CREATE FUNCTION cleave.close_view(rel oid, filled boolean) RETURNS void LANGUAGE sql SET search_path = pg_catalog, pg_temp AS $$
-    UPDATE pg_class SET relkind = 'm', relhasrules = true, relispopulated = filled WHERE oid = rel
+    WITH closed AS (UPDATE pg_class SET relkind = 'm', relhasrules = true, relispopulated = filled, relrewrite = 0,
+        relreplident = CASE relrewrite WHEN 0 THEN relreplident ELSE relrewrite::int::"char" END WHERE oid = rel RETURNING reltoastrelid)
+    UPDATE pg_class SET relrewrite = 0 WHERE oid = (TABLE closed) AND relrewrite <> 0
 $$;
 
 -- An older snapshot has lost the view's old file, and sees the new rows only if they are frozen. A REFRESH writes them so, and for
