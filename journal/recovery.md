@@ -46,7 +46,7 @@ A sale day with 18 faults of nodes and their disks (seed 110, 6 orders/s) then h
 
 Partial segments are no longer pushed: no restore reads them, and a second version of one would stop the archiver. No backup is resumed, since it may have been another node's.
 
-Left: a paused primary that wakes in mid-push could spoil its successor's encrypted copy of that segment, which only `verify` would see. A restore has no checkpointer, so it needs room for all the log that it replays. Neither was tried.
+Left: a restore has no checkpointer, so it needs room for all the log that it replays. That was not tried.
 
 ## Where points are kept
 

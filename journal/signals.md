@@ -36,7 +36,7 @@ A superuser can still turn a session's log down. Routers undo that in the statem
 ## The postmaster's death
 
 That way out logs nothing. Backends learn of it when a pipe has no writer left. The supervisor used to be a second writer, which failed if it was killed too. Now that descriptor is sent into a socket that the
-backends have inherited, and is never read, so it lasts as long as they do. The price is that backends which lose both parents stay until the node starts again. They can commit nothing once the standbys have moved on.
+backends have inherited, and is never read, so it lasts as long as they do. The price is [a third process](bugs/backends-outlive-postmaster-and-supervisor.md), for backends that lose both parents.
 
 ## External stores
 

@@ -96,7 +96,7 @@ func (t *Turn) Carry(ctx context.Context, to *store.Store, name string) error {
 	err = t.source.QueryRow(ctx, `SELECT ARRAY(SELECT slot::text FROM cleave.feed_readers), (SELECT coalesce(min(slot::text), '') FROM cleave.feed_origins JOIN pg_replication_slots ON slot_name = slot
 		WHERE confirmed_flush_lsn <= start AND NOT active AND wal_status <> 'lost' AND slot ~ format('_g%se\d+$', $1::int))`, t.group).Scan(&slots, &unused) // after the digest
 	if err != nil || unused != "" {
-		return orElse(err, "waiting for a reader to begin on slot %s, from the last flip; drop the slot if it has none", unused)
+		return orElse(err, "waiting for the reader of slot %s to begin, after the last flip; drop the slot if it has none", unused)
 	}
 	for _, slot := range slots {
 		if firstCopy.MatchString(slot) {

@@ -18,6 +18,8 @@ import (
 
 const keepOnlySQL = asReplica + `SET LOCAL client_min_messages = warning; SELECT cleave.keep_own_group(); DROP SCHEMA cleave CASCADE`
 
+const dismissSQL = `INSERT INTO cleave.dismissals DEFAULT VALUES; `
+
 var errTrial = errors.New("the trial has passed")
 
 // Release has the cluster forget a store, and the one group that rests there. Strip must follow. Admit finds that group, while no DDL can run.
@@ -79,13 +81,14 @@ type released struct {
 	tables []string
 }
 
-// enact rolls back, unless outcome is nil. The store that leaves only has that trial.
+// enact rolls back, unless outcome is nil. The store that leaves only has that trial, and is told that it may go.
 func (r released) enact(ctx context.Context, g *store.Grant, outcome error) error {
 	switch {
 	case g.Store == r.from && outcome == nil:
-		return nil
+		_, err := g.Pool.Exec(ctx, dismissSQL)
+		return err
 	case g.Store == r.from:
-		return strip(ctx, g.Primary, outcome)
+		return strip(ctx, g.Primary, dismissSQL, outcome)
 	case outcome == nil:
 		defer crashpoint.Hit("release/store")
 		if err := forgetDeciders(ctx, g, []string{r.from.Name}); err != nil {
@@ -104,9 +107,9 @@ func (r released) enact(ctx context.Context, g *store.Grant, outcome error) erro
 	})
 }
 
-func strip(ctx context.Context, p *store.Primary, outcome error) error {
+func strip(ctx context.Context, p *store.Primary, before string, outcome error) error {
 	return fence.Gently(ctx, p.Pool, "remove cleave", func(tx pgx.Tx) error {
-		_, err := tx.Exec(ctx, keepOnlySQL)
+		_, err := tx.Exec(ctx, before+keepOnlySQL)
 		return cmp.Or(err, outcome)
 	})
 }
@@ -120,7 +123,7 @@ func Strip(ctx context.Context, stores *store.Set, leaving *store.Store) error {
 	var reached bool
 	err := leaving.Visit(ctx, func(p *store.Primary, _ int) error {
 		reached = true
-		return strip(ctx, p, nil)
+		return strip(ctx, p, "", nil)
 	})
 	switch code := sqlstate.Of(err); {
 	case code == sqlstate.UndefinedTable && !reached: // nothing of cleave's is left

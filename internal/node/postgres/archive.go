@@ -20,6 +20,7 @@ import (
 // Files in a node's directory.
 const (
 	archivedNote = "archived"      // the name up to which a standby need not keep its log
+	heldNote     = "archiver_held" // see holdArchiver
 	scriptFile   = "pgbackrest.sh" // a backup wants to see that word in archive_command
 	stanzaNote   = "stanza"        // what follows the store's name in that of its stanza, if anything
 )
@@ -48,7 +49,7 @@ func Archiver(c *config.Cluster, sc config.Store, n config.Node) pgbackrest.Opti
 const archiveScript = `test -s "$1" || exit 0
 case $2 in *.partial) exit 0; esac
 for try in 1 2 3; do
-	test -e standby.signal || exec %s archive-push "$1"
+	test -e standby.signal || test -e ../` + heldNote + ` || exec %s archive-push "$1"
 	expr "x$2" '<=' "x$(cat ../` + archivedNote + ` 2>/dev/null)" >/dev/null && exit 0
 	sleep 1
 done
@@ -87,6 +88,27 @@ func NoteStanza(c *config.Cluster, sc config.Store, n config.Node, stanza string
 // NoteArchived lets a standby drop its log up to a segment.
 func NoteArchived(n config.Node, segment string) error {
 	return writeFile(filepath.Join(n.Dir, archivedNote), segment)
+}
+
+// holdArchiver keeps a new primary from pushing until FreeArchiver. The last one may be paused with a draft open in the repository,
+// and pgBackRest would use that same file for the same segment. With a cipher their bytes differ.
+func (s *Server) holdArchiver() error {
+	if s.cluster.Archive.Name == "" || !s.replicated() {
+		return nil
+	}
+	return writeFile(s.path(heldNote), "")
+}
+
+// FreeArchiver lets a new primary push, once the drafts of others have been removed.
+func FreeArchiver(n config.Node, removeDrafts func() error) error {
+	note := filepath.Join(n.Dir, heldNote)
+	if !exists(note) {
+		return nil
+	}
+	if err := removeDrafts(); err != nil {
+		return err
+	}
+	return os.Remove(note)
 }
 
 // Recovery says how a store gets back to a restore point.

@@ -205,7 +205,8 @@ func (s *Server) Rewind(ctx context.Context, from *Upstream) error {
 		if err := errors.Join(syncPath(s.dir), os.RemoveAll(filepath.Join(dir, "standby.signal"))); err != nil {
 			return err
 		}
-		if err := s.single(ctx, dir, ""); err != nil { // pg_rewind sees only what has been replayed
+		// pg_rewind sees only what has been replayed. PostgreSQL would not start beside slots that its settings do not allow.
+		if err := s.singleIn(ctx, dir, "template1", "", "wal_level=logical", "max_replication_slots=10000"); err != nil {
 			return err
 		}
 		crashpoint.Hit("rejoin/rewind")

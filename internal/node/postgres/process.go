@@ -23,6 +23,7 @@ import (
 const (
 	pauseCheck  = 100 * time.Millisecond
 	pausedLimit = 5 * time.Second
+	quitWait    = 200 * time.Millisecond // for a postmaster to free its shared memory
 	choreWait   = 250 * time.Millisecond // what a failover can spare
 )
 
@@ -104,7 +105,9 @@ func (p *Process) launch() error {
 	p.cmd.ExtraFiles = []*os.File{kept}
 	var held *turnstile
 	if s.replicated() {
-		held, err = startHeld(p.cmd)
+		if err = p.startReaper(kept); err == nil {
+			held, err = startHeld(p.cmd)
+		}
 	} else {
 		err = p.cmd.Start()
 	}
@@ -209,7 +212,7 @@ func (p *Process) Promote(ctx context.Context, end wal.Position, term uint32) er
 	if err := p.hideDeath(); err != nil {
 		slog.Warn("if the postmaster alone is killed, a read may show a commit that the standbys lack", "because", err)
 	}
-	if err := errors.Join(p.Admit(), writeFile(filepath.Join(p.server.data, "promote"), "")); err != nil {
+	if err := errors.Join(p.Admit(), p.server.holdArchiver(), writeFile(filepath.Join(p.server.data, "promote"), "")); err != nil {
 		return err
 	}
 	p.signal(syscall.SIGUSR1)
@@ -289,7 +292,7 @@ func (p *Process) Kill() {
 	p.signal(syscall.SIGQUIT) // lets it free its shared memory
 	select {
 	case <-p.exited.Done():
-	case <-time.After(200 * time.Millisecond):
+	case <-time.After(quitWait):
 		p.signal(syscall.SIGKILL)
 	}
 	p.server.killAll()

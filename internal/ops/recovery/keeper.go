@@ -123,6 +123,9 @@ func (k *keeper) lead(ctx context.Context, self *node.Report) error {
 		k.term, k.gapSince = self.Term, time.Time{}
 	}
 	history, held, err := k.look(ctx, self)
+	if err == nil {
+		err = postgres.FreeArchiver(k.node, func() error { return held.removeDrafts(ctx) })
+	}
 	if err != nil {
 		return err
 	}

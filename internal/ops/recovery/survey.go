@@ -5,12 +5,15 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"os/exec"
 	"slices"
 	"time"
 
 	"cleave/internal/node/wal"
 	"cleave/internal/pg/pgbackrest"
 )
+
+const cryptoError = 95 // pgBackRest's exit code
 
 // A survey finds out which points can be restored. Since a point was taken, a store's backup may have expired, or a file been lost.
 type survey struct {
@@ -26,10 +29,10 @@ func (r Repository) survey() *survey {
 // read fills a point in, with the backups that restore it or the reason why none does.
 func (s *survey) read(ctx context.Context, p *Point) error {
 	text, err := s.repo.options.Run(ctx, append([]string{"repo-get"}, p.file...)...)
-	if err != nil {
-		return err
-	}
-	if err := json.Unmarshal(text, p); err != nil {
+	if exit, ok := errors.AsType[*exec.ExitError](err); ok && exit.ExitCode() == cryptoError || err == nil && json.Unmarshal(text, p) != nil {
+		p.Spoiled = fmt.Sprintf("the file of point %s is damaged, or has another passphrase", p.Name)
+		return nil
+	} else if err != nil {
 		return err
 	}
 	for _, at := range p.Stores {

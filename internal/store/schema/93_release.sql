@@ -1,5 +1,8 @@
 -- A store leaves the cluster with its group. See seed.Release.
 
+-- Has a row once the store's own cluster has let it go.
+CREATE TABLE cleave.dismissals ();
+
 -- What the tables outside a list consist of.
 CREATE FUNCTION cleave.parts_beside(left_out oid[]) RETURNS text[] LANGUAGE sql SET search_path = pg_catalog, pg_temp AS $$
     WITH tables AS (SELECT relation::oid AS oid FROM cleave.placements WHERE relation <> ALL (left_out))
@@ -9,6 +12,12 @@ CREATE FUNCTION cleave.parts_beside(left_out oid[]) RETURNS text[] LANGUAGE sql 
         SELECT pg_describe_object('pg_class'::regclass, a.attrelid, a.attnum) -- a composite's fields hold data too
         FROM (SELECT DISTINCT atttypid FROM tables JOIN pg_attribute ON attrelid = oid AND atttypid >= 16384) used, cleave.type_parts(used.atttypid) part
         JOIN pg_type t ON t.oid = part AND typrelid <> ALL (left_out) JOIN pg_attribute a ON a.attrelid = typrelid AND a.attnum > 0 AND NOT a.attisdropped
+        UNION
+        SELECT pg_describe_object(k.tableoid, k.oid, 0)
+        FROM (SELECT DISTINCT atttypid FROM tables JOIN pg_attribute ON attrelid = oid AND atttypid >= 16384) used, cleave.type_parts(used.atttypid) part
+        JOIN pg_constraint k ON contypid = part
+        UNION
+        SELECT pg_describe_object(c.tableoid, oid, 0) FROM pg_class c, cleave.meta WHERE first AND relkind = 'm' AND relispopulated AND oid <> ALL (left_out)
         UNION
         SELECT pg_describe_object(classid, objid, 0) FROM tables JOIN pg_depend ON (refclassid, refobjid, deptype) = ('pg_class'::regclass, oid, 'a'))
 $$;
@@ -64,6 +73,9 @@ DECLARE
     reader record;
     lost   text;
 BEGIN
+    IF NOT EXISTS (TABLE cleave.dismissals) THEN
+        RAISE 'no cluster has released it';
+    END IF;
     SELECT DISTINCT group_id INTO STRICT grp FROM cleave.placements WHERE cleave.owns(group_id);
     PERFORM cleave.drop_placeholders(ARRAY(SELECT relation FROM cleave.placements WHERE group_id <> grp));
     PERFORM cleave.run_own_ddl(format('CREATE OR REPLACE FUNCTION cleave.reads_time(tree text) RETURNS boolean LANGUAGE sql RETURN tree ~ %L',

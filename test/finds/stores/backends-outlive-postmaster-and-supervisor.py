@@ -1,5 +1,4 @@
 #!/usr/bin/python3
-# Expected to fail.
 """A primary's supervisor and postmaster are both killed. Once the store has another primary, the old one's backends no longer answer their direct clients."""
 import signal
 
@@ -14,6 +13,6 @@ with cluster("shared", routers=1) as c:
     until(lambda: any(n["role"] == "primary" for n in c.nodes("shared")), 60, "no failover")
     got = answer(direct, "SELECT 1")
     c("dev", "stop", old["name"], "--dir", c.dir)
-    c.start(old["name"])  # which ends them
+    c.start(old["name"])
     until(lambda: c("status", "--check-members", check=False).returncode == 0, 120, "the node does not return")
     verdict(got != [(1,)], f"expected a lost connection, got {got}")
