@@ -31,6 +31,7 @@ type Standby struct {
 	missed  atomic.Uint64 // a position that it has been too slow to reach
 	asked   atomic.Int64  // see standbys.turn
 	replay  atomic.Pointer[logEnd]
+	files   atomic.Pointer[Configured]
 	catchUp combine.Queue[*Moment]
 }
 
@@ -100,7 +101,7 @@ func (sb *Standby) Done() { sb.reads.Add(-1) }
 
 func (sb *Standby) keepsUp() bool {
 	at := sb.replay.Load()
-	return sb.ctx.Err() == nil && at != nil && at.timeline != 0 && at.lsn >= sb.missed.Load()
+	return sb.ctx.Err() == nil && sb.Configured() != nil && at != nil && at.timeline != 0 && at.lsn >= sb.missed.Load()
 }
 
 func (sb *Standby) isFreerThan(other *Standby) bool {
@@ -119,7 +120,11 @@ func (s *Store) watchStandby(node *pgxpool.Config) {
 		p.Pool, _ = pgxpool.NewWithConfig(p.ctx, plain.Copy()) // fails only for an invalid size
 		sb := &Standby{Primary: p, catchUp: combine.Queue[*Moment]{Width: 1}}
 		for wanted = s.standbys.offer(node, sb); wanted; wanted = s.standbys.offer(node, sb) {
-			if _, err := sb.probe(p.ctx); err != nil || !sleep.For(p.ctx, standbyProbeEvery) {
+			at, err := sb.probe(p.ctx)
+			if at.timeline != 0 {
+				sb.readFiles()
+			}
+			if err != nil || !sleep.For(p.ctx, standbyProbeEvery) {
 				break
 			}
 		}

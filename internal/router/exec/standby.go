@@ -3,12 +3,15 @@ package exec
 import (
 	"cmp"
 	"errors"
+	"fmt"
 	"log/slog"
+	"slices"
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
 	"cleave/internal/commit/xact"
+	"cleave/internal/pg/literal"
 	"cleave/internal/pg/wire"
 	"cleave/internal/router/state"
 	"cleave/internal/router/txn"
@@ -44,15 +47,17 @@ func (x *Executor) runOnStandby(p *txn.Participant, r *state.Request) (tag strin
 	return "", false, nil
 }
 
-// A server's configuration is not replicated. So a read takes the settings that its session has on the primary, with those of common extensions.
+// A server's configuration is not replicated. So a read takes the settings that its session has on the primary, with those of common extensions
+// and of either server's files.
 const (
-	meaningsSQL = `SELECT pg_catalog.json_object_agg(name, pg_catalog.current_setting(name, true)) FROM pg_catalog.unnest(pg_catalog.array_cat(` + store.MeaningSettings + `,
+	meaningsSQL = `SELECT pg_catalog.json_object_agg(name, pg_catalog.current_setting(name, true)) FROM pg_catalog.unnest(pg_catalog.array_cat(pg_catalog.array_cat(` + store.MeaningSettings + `, $1::pg_catalog.text[]),
 		'{plpgsql.variable_conflict,pg_trgm.similarity_threshold,pg_trgm.word_similarity_threshold,pg_trgm.strict_word_similarity_threshold,hnsw.ef_search,ivfflat.probes}')) name`
+	unsetSQL = `SELECT name FROM pg_catalog.unnest($1::pg_catalog.text[]) name WHERE pg_catalog.current_setting(name, true) IS NULL`
 	adoptSQL = `SELECT pg_catalog.set_config(key, value, true) FROM pg_catalog.json_each_text($1)
 		WHERE value OPERATOR(pg_catalog.<>) coalesce(pg_catalog.current_setting(key, true), '')`
 )
 
-func (x *Executor) meaningsAt(at *store.Store) ([]wire.Result, error) {
+func (x *Executor) meaningsAt(at *store.Store, sb *store.Standby) ([]wire.Result, error) {
 	conn, err := x.Pools.Get(x.Tx.Context(), at, x.Login, x.Settings, pool.Alone)
 	if err != nil {
 		return nil, err
@@ -61,7 +66,12 @@ func (x *Executor) meaningsAt(at *store.Store) ([]wire.Result, error) {
 	if err := x.Keeper.KeepDefaults(conn); err != nil {
 		return nil, err
 	}
-	return conn.Exec(x.Tx.Context(), wire.Query{SQL: meaningsSQL})
+	files := sb.Configured()
+	results, err := conn.Exec(x.Tx.Context(), wire.Text(meaningsSQL, literal.Array(slices.Concat(files.Primary, files.Standby))), wire.Text(unsetSQL, literal.Array(files.Standby)))
+	if err == nil && len(results[1].Rows) > 0 {
+		err = fmt.Errorf("only the standby has a value for %s", results[1].Rows[0][0])
+	}
+	return results, err
 }
 
 // standbyTries is how often a read seeks a moment with no commit.
@@ -87,7 +97,7 @@ func (x *Executor) catchUpInOrder(sb *store.Standby, g *store.Grant, r *state.Re
 }
 
 func (x *Executor) readOn(sb *store.Standby, p *txn.Participant, r *state.Request) (tag string, _ error) {
-	wanted, err := x.meaningsAt(p.Store)
+	wanted, err := x.meaningsAt(p.Store, sb)
 	if err != nil {
 		return "", err
 	}

@@ -9,20 +9,20 @@ from rig import answer, cluster, connect, family, having_title, send, verdict
 
 
 def caught_in_mid_push(node):
-    """Lets a push go on by moments, until it has begun the file of a segment."""
+    """Lets a push go on by moments, until it has written a part of a segment."""
     conn = connect(node["dsn"])
     conn.execute("INSERT INTO filler SELECT gen_random_uuid() FROM generate_series(1, 40000); SELECT pg_switch_wal()")
     conn.execute("INSERT INTO filler VALUES (NULL)")
     while pushers := having_title(family(node["postgres_pid"]), "archive-push"):
         send(pushers, signal.SIGSTOP)
         time.sleep(0.05)
-        if any(str(fd.resolve()).endswith(".pgbackrest.tmp") and fd.stat().st_size < 100000 for pid in pushers for fd in pathlib.Path(f"/proc/{pid}/fd").glob("*")):
+        if any(str(fd.resolve()).endswith(".pgbackrest.tmp") and 0 < fd.stat().st_size < 300000 for pid in pushers for fd in pathlib.Path(f"/proc/{pid}/fd").glob("*")):
             c.paused += pushers
             return pushers
         send(pushers, signal.SIGCONT)
 
 
-with repository("repo1-cipher-type=aes-256-cbc\nrepo1-cipher-pass=example\n[global:archive-push]\ncompress-type=bz2\n") as conf, cluster("shared", routers=1) as c:
+with repository("repo1-cipher-type=aes-256-cbc\nrepo1-cipher-pass=example\n[global:archive-push]\ncompress-type=bz2\ncompress-level=1\nbuffer-size=16KiB\n") as conf, cluster("shared", routers=1) as c:
     dsn = c.routers()[0]
     start_archive(c, conf)
     connect(dsn).execute("CREATE TABLE orders (id int); CREATE TABLE filler (id uuid)")

@@ -21,6 +21,31 @@ END $$;
 CREATE FUNCTION cleave.guard_setval() RETURNS void LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
 BEGIN
     PERFORM cleave.replace_setval() WHERE to_regproc('pg_catalog.cleave_sequence') IS NULL AND cleave.is_superuser();
+    PERFORM cleave.guard_fast_path() WHERE to_regproc('pg_catalog.cleave_own_receive') IS NULL AND cleave.is_superuser();
+END $$;
+
+-- The protocol's fast-path call plans nothing, and has no query. But a driver sends its arguments in binary, so the sequence passes its type's
+-- receive function. That gets a helper in its place, as in cleave.share_time_words.
+CREATE FUNCTION cleave.guard_fast_path() RETURNS void LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
+BEGIN
+    PERFORM FROM pg_type WHERE oid = 'regclass'::regtype AND typreceive = 'regclassrecv'::regproc FOR UPDATE;
+    IF NOT FOUND THEN
+        RETURN;
+    END IF;
+    PERFORM cleave.add_helpers($ddl$
+        CREATE OR REPLACE FUNCTION pg_catalog.cleave_own_regclassrecv(bigint) RETURNS regclass LANGUAGE internal STRICT AS 'regclassrecv';
+        CREATE OR REPLACE FUNCTION pg_catalog.cleave_own_query_text() RETURNS text LANGUAGE internal AS 'current_query';
+        CREATE OR REPLACE FUNCTION pg_catalog.cleave_own_receive(bigint) RETURNS regclass LANGUAGE plpgsql STRICT SECURITY DEFINER
+        SET search_path = pg_catalog, pg_temp AS $body$
+        DECLARE
+            rel regclass := cleave_own_regclassrecv($1);
+        BEGIN
+            IF cleave_own_query_text() IS NULL THEN
+                PERFORM cleave_sequence(rel) FROM pg_sequence WHERE seqrelid = rel;
+            END IF;
+            RETURN rel;
+        END $body$ $ddl$);
+    UPDATE pg_type SET typreceive = to_regproc('cleave_own_receive') WHERE oid = 'regclass'::regtype;
 END $$;
 
 -- setval has no hook, so its two forms are given a body that asks cleave.admit_setval first. It also keeps cleave's own
@@ -110,4 +135,4 @@ BEGIN
     RETURN cleave_setval(seq, value, called);
 END $$;
 
-REVOKE ALL ON FUNCTION cleave.guard_setval, cleave.replace_setval, cleave.write_nextval, cleave.guard_nextval, cleave.unguard_nextval, cleave.flag_fences, cleave.set_sequence FROM PUBLIC;
+REVOKE ALL ON FUNCTION cleave.guard_setval, cleave.guard_fast_path, cleave.replace_setval, cleave.write_nextval, cleave.guard_nextval, cleave.unguard_nextval, cleave.flag_fences, cleave.set_sequence FROM PUBLIC;

@@ -67,6 +67,9 @@ CREATE FUNCTION cleave.release_built_ins() RETURNS void LANGUAGE plpgsql SET sea
 BEGIN
     PERFORM cleave.allow_unwatched_ddl(), cleave.release_signals(), cleave.release_roles();
     PERFORM cleave.restore_body(oid) FROM pg_proc WHERE prosrc ^@ '-- cleave replaces ';
+    IF to_regproc('cleave_own_receive') IS NOT NULL THEN
+        UPDATE pg_type SET typreceive = 'regclassrecv' WHERE oid = 'regclass'::regtype;
+    END IF;
     PERFORM cleave.release_time_words(), cleave.replan();
     UPDATE pg_class SET relam = original FROM cleave.guard_methods WHERE relam = guard;
     PERFORM cleave.set_tripwire();
