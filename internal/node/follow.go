@@ -15,7 +15,7 @@ import (
 )
 
 const (
-	reserveEvery = 2 * time.Second // while a standby is not streaming
+	reserveEvery = 2 * time.Second // while a standby is not streaming, and sooner just after its stream has broken
 	restartEvery = time.Minute     // at most, for the sake of logical slots
 	crashLimit   = 4               // exits in a row, after which a standby is cloned again
 )
@@ -124,7 +124,7 @@ func (a *agent) replace(ctx context.Context, upstream *postgres.Upstream, how me
 
 // watch returns when a standby needs more than time to get the primary's log.
 func (a *agent) watch(ctx context.Context, p *postgres.Process, upstream *postgres.Upstream) error {
-	needs, admitted, lastStreamed := a.has.End.LSN, false, time.Now()
+	needs, admitted, lastStreamed, patience := a.has.End.LSN, false, time.Now(), reserveEvery
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	go p.FollowSlots(ctx, upstream)
@@ -143,19 +143,19 @@ func (a *agent) watch(ctx context.Context, p *postgres.Process, upstream *postgr
 				return errors.New("restarting PostgreSQL, so that logical slots can outlast a failover")
 			}
 		case state.Position.Timeline != 0:
-			needs, lastStreamed = state.Position.LSN, time.Now()
+			needs, lastStreamed, patience = state.Position.LSN, time.Now(), timing.ReadEvery
 			if !admitted && a.voter.Load() && state.Position.Timeline == upstream.Term {
 				admitted = p.Admit() == nil
 				a.working()
 			}
-		case time.Since(lastStreamed) > reserveEvery:
+		case time.Since(lastStreamed) > patience: // the password may have changed since the stream began
 			if offer, err := upstream.Reserve(ctx, false); err == nil && needs < offer.Oldest {
 				return errors.New("the standby has fallen behind the log that the primary retains")
 			}
 			if err := p.RenewPassword(upstream); err != nil {
 				return err
 			}
-			lastStreamed = time.Now()
+			lastStreamed, patience = time.Now(), min(2*patience, reserveEvery)
 		}
 	}
 	return ctx.Err()
