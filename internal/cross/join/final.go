@@ -1,6 +1,7 @@
 package join
 
 import (
+	"fmt"
 	"slices"
 	"strings"
 
@@ -44,23 +45,28 @@ func (c *compiler) writeFinal(p *plan) {
 		}
 		s.dropSettled()
 	}
+	for _, g := range c.groupings {
+		c.presort(g)
+	}
 	for _, r := range c.rechecks {
 		if c.Cut != nil {
 			c.recheck(r, source)
 		} else {
+			c.spareUnfetched(r, source)
 			c.keepToTops(r, source)
 		}
 	}
 	if c.err != nil {
 		return
 	}
+	c.castOwnTypes()
 	sql, err := analyze.Print(c.tree)
 	if err != nil {
 		c.fail(refusal(hintOneStore, "this statement over %s cannot be rewritten to span stores: %v", names(c.tables()), err))
 		return
 	}
 	p.final = c.statement(sql, slots...)
-	p.final.types = c.paramOIDs
+	p.final.types, p.final.origins = c.paramOIDs, c.origins()
 	c.checkAtHome(sql, p.home)
 	c.writeEnough(p, source, &slots)
 	p.admit, p.alike = c.checks, c.alike
@@ -74,6 +80,43 @@ func (c *compiler) writeFinal(p *plan) {
 		sql := "SELECT cleave.admit_to_view(cleave.relation($1, $2), ARRAY[" + strings.Join(columns, ", ") + "]::pg_catalog.text[], $3, $4)"
 		p.admit = append(p.admit, wire.Text(sql, v.view.Schema, v.view.Name, v.reader, v.runsAs))
 	}
+}
+
+// castOwnTypes spells out the parameters' types that no OID can name in every store. The place that gave one its type may have gone to a fetch.
+func (c *compiler) castOwnTypes() {
+	typeOf := func(n *pg.Node) string {
+		if i := int(n.GetParamRef().GetNumber()) - 1; i >= 0 && i < len(c.paramTypes) && strings.Contains(c.paramTypes[i], ".") {
+			return c.paramTypes[i]
+		}
+		return ""
+	}
+	for _, target := range find[*pg.ResTarget](c.tree) {
+		value := target.Val
+		for value.GetCollateClause() != nil {
+			value = value.GetCollateClause().Arg
+		}
+		if target.Name == "" && typeOf(value) != "" {
+			target.Name = "?column?" // and not the type's
+		}
+	}
+	analyze.Replace(c.tree, func(n *pg.Node) *pg.Node {
+		if typeOf(n) == "" {
+			return nil
+		}
+		cast, err := analyze.ParseExpression(fmt.Sprintf("$%d::%s", n.GetParamRef().Number, typeOf(n)))
+		c.fail(err)
+		return cast
+	})
+}
+
+// origins returns the tables and columns that a select's results come from, as far as their places are known.
+func (c *compiler) origins() (origins []wire.Origin) {
+	for _, g := range c.groupings {
+		for i := 0; g.stmt == c.tree.GetSelectStmt() && i < len(g.columns) && !g.columns[i].many; i++ {
+			origins = append(origins, g.columns[i].shows)
+		}
+	}
+	return origins
 }
 
 func (c *compiler) replace(s *scan, source arraySource) {

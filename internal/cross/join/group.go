@@ -1,6 +1,7 @@
 package join
 
 import (
+	"cmp"
 	"slices"
 
 	"github.com/jackc/pgx/v5/pgtype"
@@ -29,7 +30,7 @@ func (c *compiler) spellOut(g grouping) {
 			continue
 		}
 		visible := g.showing(it)
-		named := c.unaggregated(g.stmt, visible.name)
+		named := c.unaggregated(g, visible.name)
 		for _, shown := range visible.columns {
 			if shown.item != it {
 				continue
@@ -41,6 +42,9 @@ func (c *compiler) spellOut(g grouping) {
 			if base(col).TypeOID == pgtype.JSONOID || base(col).TypeOID == pgtype.XMLOID || col.Category == geometric {
 				c.fail(refusal("Take the column from a join on the grouped result.",
 					"column %s of %s has no equality, so it cannot be selected by a GROUP BY that spans stores", col.Quoted, s.table))
+			}
+			if s.table.Kind == catalog.Table && s.table.Children != nil && !s.only {
+				c.fail(refusal("Add it to GROUP BY.", "the primary key of %s does not cover its heirs, so column %s cannot be selected by a GROUP BY that spans stores", s.table, col.Quoted))
 			}
 			if namesakes := slices.DeleteFunc(slices.Clone(visible.columns), func(other column) bool { return other.name != shown.name }); len(namesakes) == 1 {
 				g.stmt.GroupClause = append(g.stmt.GroupClause, columnRef(visible.name, shown.name))
@@ -102,8 +106,8 @@ func (g grouping) key(key *pg.Node) (always, ever []origin) {
 }
 
 // unaggregated returns the names that a select may use of a table after grouping, with "" for *.
-func (c *compiler) unaggregated(n *pg.SelectStmt, table string) map[string]bool {
-	named := map[string]bool{}
+func (c *compiler) unaggregated(g grouping, table string) map[string]bool {
+	n, named := g.stmt, map[string]bool{}
 	var visit func(m proto.Message, nested bool)
 	visit = func(m proto.Message, nested bool) {
 		switch n := m.(type) {
@@ -123,7 +127,11 @@ func (c *compiler) unaggregated(n *pg.SelectStmt, table string) map[string]bool 
 		}
 		analyze.Children(m, func(child proto.Message) { visit(child, nested) })
 	}
-	for _, node := range slices.Concat(n.TargetList, n.SortClause, n.DistinctClause, n.WindowClause, conjuncts(n.HavingClause)) {
+	keys := slices.DeleteFunc(slices.Concat(n.SortClause, n.DistinctClause), func(key *pg.Node) bool { // that name a result
+		name := bareName(cmp.Or(key.GetSortBy().GetNode(), key))
+		return name != "" && indexOf(g.columns, name) >= 0
+	})
+	for _, node := range slices.Concat(n.TargetList, keys, n.WindowClause, conjuncts(n.HavingClause)) {
 		visit(node, false)
 	}
 	return named

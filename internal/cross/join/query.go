@@ -152,11 +152,12 @@ func (c *compiler) merge(s *scope, n *pg.MergeStmt) {
 		}
 		c.rechecks = append(c.rechecks, recheck{live: []*scan{it.scan}, where: &n.JoinCondition, merge: true})
 	}
-	s = s.enter(c.written(n.Relation).and(source))
-	c.expressions(s, n.MergeWhenClauses)
-	c.targetList(s, n.ReturningList)
+	both := s.enter(c.written(n.Relation).and(source))
+	c.targetList(both, n.ReturningList)
 	for _, when := range n.MergeWhenClauses {
-		if c.Cut != nil && when.GetMergeWhenClause().MatchKind == pg.MergeMatchKind_MERGE_WHEN_NOT_MATCHED_BY_SOURCE {
+		if when.GetMergeWhenClause().MatchKind != pg.MergeMatchKind_MERGE_WHEN_NOT_MATCHED_BY_SOURCE {
+			c.expression(both, when)
+		} else if c.expression(s.enter(c.written(n.Relation)), when); c.Cut != nil { // such a clause cannot see the source
 			c.fail(refusal(hintRepeatable, "MERGE with NOT MATCHED BY SOURCE cannot span stores under READ COMMITTED"))
 		}
 	}

@@ -57,6 +57,7 @@ func (c *compiler) narrow(s *scope, parts []*pg.Node, r reach) filtering {
 			}
 			c.relate(s, part, r)
 		}
+		c.noteFragile(s, part)
 		f.filtered = append(f.filtered, filtered)
 	}
 	return f

@@ -54,6 +54,7 @@ func (c *compiler) schedule(home int) int {
 		if s.fetched && s.table.Kind == catalog.View && !s.live {
 			s.shipped = true // it may give other rows when read again
 		}
+		s.shipped = s.shipped || s.leavesOthersShort()
 		for _, l := range s.links {
 			if s.fetched && slices.Contains(s.drivers, l.from) {
 				l.from.fetched = true

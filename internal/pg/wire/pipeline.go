@@ -61,11 +61,12 @@ type step struct {
 	undescribed bool   // any description is not for the sink
 	resumed     bool   // it is bound, and leaves its Result to a later step
 	promise     *Promise
+	origins     []Origin
 	into        *Result // takes the rows and the tag of a silent step
 }
 
 func (c *Conn) queue(kind stepKind, q *Query, p Portal) {
-	s := step{kind: kind, reusing: kind == relay && q.Once && q.Reusable == q.SQL && q.SQL != ""}
+	s := step{kind: kind, origins: q.Origins, reusing: kind == relay && q.Once && q.Reusable == q.SQL && q.SQL != ""}
 	if kind == relay && q.Promise != nil && q.Promise.SQL == q.SQL {
 		s.promise = q.Promise
 	}

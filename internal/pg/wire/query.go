@@ -19,7 +19,8 @@ type Query struct {
 	Own           bool // its parameters and results are cleave's own text, so UTF-8 whatever the connection's encoding
 	Once          bool // not worth keeping prepared
 	Promise       *Promise
-	Copies        string // if it is a binary COPY TO: a query with the same columns
+	Origins       []Origin // of its first columns, for a description that is relayed
+	Copies        string   // if it is a binary COPY TO: a query with the same columns
 
 	// Reusable, if it equals SQL, keeps a relayed query prepared in spite of Once. Its client expects a fresh parse, so the caller
 	// must look out for a schema change that would give its parameters or its columns other types. See Conn.Misbound.

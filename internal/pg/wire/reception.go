@@ -71,6 +71,9 @@ func (r *reception) take(kind byte, body []byte) error {
 		if r.Translator != nil && s.kind != collect {
 			r.translate(kind, body)
 		}
+		if kind == 'T' {
+			setOrigins(body, s.origins)
+		}
 		if kind == 'T' && s.promise != nil && !s.promise.KeptBy(Columns(body)) { // the schema has changed under the statement
 			r.refusal, r.muted = cmp.Or(r.refusal, ErrResultType), true
 		}

@@ -27,16 +27,18 @@ var grammar = sync.OnceValue(func() int32 {
 // Print turns a tree into SQL. It reads the text back, so that a fault in the printer cannot change what
 // a statement means.
 func Print(tree *pg.Node) (string, error) {
+	tree = proto.CloneOf(tree)
+	options := takeCopyOptions(tree.GetCopyStmt())
 	sql, err := pg.Deparse(&pg.ParseResult{Version: grammar(), Stmts: []*pg.RawStmt{{Stmt: bracketed(tree)}}})
 	if err != nil {
 		return "", errPrint(err.Error())
 	}
 	sql = strings.ReplaceAll(sql, bracket+"(", "(")
 	again, err := Statement{SQL: sql}.Tree()
-	if err != nil || !proto.Equal(normalized(again), normalized(proto.CloneOf(tree))) {
+	if err != nil || !proto.Equal(normalized(again), normalized(tree)) {
 		return "", errPrint("the parser does not read it back as it was")
 	}
-	return sql, nil
+	return sql + options, nil
 }
 
 // bracket names a made-up function. The printer leaves out some parentheses that matter, but never a call's.
