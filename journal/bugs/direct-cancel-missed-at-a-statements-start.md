@@ -9,5 +9,5 @@
 - **Cost.** A session that has called `pg_backend_pid()` makes one more round trip to the first store for each statement elsewhere.
 - **A later fix (N26).** It was also idle for as long as a statement waited for its cut, and now sleeps then too. See `test/finds/sql/direct-cancel-is-lost-during-a-cut.py`.
 - **No difference.** In the first 10 ms of a wait for a store, nothing of the statement has reached any. PostgreSQL likewise drops a cancel that overtakes its statement on the network.
-- **Left.** While the router fetches rows, that connection is used in between, and is idle in the gaps: `direct-cancel-is-lost-between-fetches.py` is expected to fail.
-  A process that only sleeps would close them, but then `pg_backend_pid()` would not name the one that holds the session's locks. A cancel in a statement's own text, or by the protocol, is never missed.
+- **The last gaps** lay between a join's fetches (`direct-cancel-is-lost-between-fetches.py`). A second process now sleeps for the whole join, and `pg_cancel_backend` has a body that signals it too.
+  It also watches for the end of the first, so `pg_terminate_backend` needs none. A `SIGINT` from the operating system is not passed on.

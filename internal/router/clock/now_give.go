@@ -120,11 +120,11 @@ func (c *Clock) timedSQL(r *state.Request, home *store.Store, defaults bool, sql
 // DdlElsewhere returns DDL as the stores other than the first run it.
 func DdlElsewhere(r *state.Request) (wire.Query, error) {
 	q := r.Query
-	if !r.Time.InText || r.Kind != analyze.DDL {
+	if r.Kind != analyze.DDL || !r.Time.InText && !analyze.TimeKeyword.MatchString(r.SQL) {
 		return q, nil
 	}
 	tree, err := r.Tree()
-	if err == nil && txtime.Share(tree) {
+	if err == nil && (r.Time.InText || tree.GetCreateStmt().GetPartbound() != nil) && txtime.Share(tree) { // a partition may repeat its parent's check
 		q.SQL, err = analyze.Print(tree)
 	}
 	return q, err

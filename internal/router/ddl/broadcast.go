@@ -138,7 +138,7 @@ func (b *broadcast) changeFirst(p *txn.Participant) (tag string, err error) {
 	}
 	routed := b.Tx.View
 	err = b.despiteCopies(p, b.r, func() (err error) {
-		if _, err := b.Tx.Exec(p, b.before...); err != nil {
+		if _, err := b.Tx.Exec(p, append([]wire.Query{wire.Text(`SELECT cleave.await_other_ddl($1)`, b.Token())}, b.before...)...); err != nil {
 			return err
 		}
 		routed = b.Tx.View

@@ -53,9 +53,8 @@ func (x *Executor) runAcross(homes []*store.Store, r *state.Request) (string, er
 		a.hears = true
 		tag, err = x.hearingSignals(conn, work)
 	default:
-		a.listener, a.mayOverlap = &listener{session: x, conn: conn}, false
-		tag, err = work()
-		err = a.listener.explain(err)
+		a.hears, a.mayOverlap = true, false
+		tag, err = x.hearingForwarded(conn, work)
 	}
 	if a.letGo(); err != nil {
 		a.dropSnapshots()
@@ -118,9 +117,6 @@ func (a *across) run(r *state.Request) (tag string, err error) {
 		}
 		return x.RunInside(p, &rewritten)
 	}
-	if conn, plainly := x.Signalled(), evaluate; conn != nil && home != x.Stores.First().Index && !a.hears {
-		evaluate = func() (string, error) { return x.hearingSignals(conn, plainly) }
-	}
 	switch {
 	case a.proof != nil:
 		tag, err = a.besideProof(p, &rewritten, evaluate)
@@ -165,8 +161,7 @@ type across struct {
 	mayLoosen, loose bool // each pipeline is a transaction of its own, in the stores where none has begun
 	mayOverlap       bool
 	mayTally         bool
-	hears            bool        // all of it runs under hearingSignals
-	listener         *listener   // or else its fetches have this, if the session can be signalled
+	hears            bool        // a connection sleeps meanwhile, for a signal to hit
 	holdsAsItGoes    bool        // each pipeline takes the table locks
 	proof            *join.Proof // that is still to be run
 
@@ -316,7 +311,6 @@ func (a *across) dropSnapshots() {
 }
 
 func (a *across) cut(ctx context.Context, snapshot func(context.Context) error) error {
-	defer a.listener.use(ownWait)()
 	if err := a.x.Tx.Cut(ctx, a.tables, snapshot); err != nil {
 		return err
 	}
@@ -349,7 +343,6 @@ func (a *across) exec(at int, queries []wire.Query) ([]wire.Result, error) {
 	if err := a.connect(); err != nil {
 		return nil, err
 	}
-	defer a.listener.use(at)()
 	p := a.participants[at]
 	if a.plan == nil || !a.plan.State.Folds {
 		return a.send(p, queries)

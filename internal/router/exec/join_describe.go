@@ -18,7 +18,6 @@ func (a *across) consult(at int, queue func(*pool.Conn), sink wire.Sink) ([]wire
 	if err := a.connect(); err != nil {
 		return nil, err
 	}
-	defer a.listener.use(at)()
 	all := []*txn.Participant{a.participants[at]}
 	for _, other := range slices.Sorted(maps.Keys(a.participants)) {
 		if other != at {

@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"strconv"
 	"strings"
-	"sync"
 	"time"
 
 	"github.com/jackc/pgx/v5/pgconn"
@@ -43,6 +42,26 @@ func (s sleeper) Notice(n *pgconn.Notice) {
 
 // hearingSignals runs work, which must not use conn, and interrupts it if a signal reaches conn.
 func (x *Executor) hearingSignals(conn *pool.Conn, work func() (string, error)) (string, error) {
+	return x.whileAsleep(conn, wire.Query{SQL: `SELECT cleave.await_signal()`}, work)
+}
+
+// hearingForwarded is hearingSignals for work that may use conn. Another connection sleeps in its place; see cleave.forward_cancels.
+func (x *Executor) hearingForwarded(conn *pool.Conn, work func() (string, error)) (string, error) {
+	first := x.Stores.First()
+	x.GiveBodyIn(first, conn.Primary, `SELECT cleave.forward_cancels()`)
+	ear, err := x.Pools.Get(x.Tx.Context(), first, x.Login, x.Settings, pool.Joining)
+	if err != nil {
+		return "", err
+	}
+	ear.Pin() // so that the work cannot wait for its place in the pool
+	defer ear.Release()
+	defer ear.Unpin()
+	tag, err := x.whileAsleep(ear, wire.Text(`SELECT cleave.await_signal_for($1)`, fmt.Sprint(conn.PID)), work)
+	x.Tx.Claim(conn)
+	return tag, cmp.Or(x.Probe(conn), err)
+}
+
+func (x *Executor) whileAsleep(conn *pool.Conn, sleep wire.Query, work func() (string, error)) (string, error) {
 	asleep, finished, awake := make(sleeper), make(chan struct{}), make(chan struct{})
 	x.Tx.Claim(conn)
 	inside := conn.TxStatus == 'T'
@@ -52,7 +71,7 @@ func (x *Executor) hearingSignals(conn *pool.Conn, work func() (string, error)) 
 		conn.QueueSilent(&wire.Query{SQL: `SAVEPOINT cleave_signal`})
 	}
 	conn.QueueSilent(&wire.Query{SQL: `SELECT pg_catalog.set_config('statement_timeout', '0', true)`})
-	conn.QueueSilent(&wire.Query{SQL: `SELECT cleave.await_signal()`})
+	conn.QueueSilent(&sleep)
 	conn.QueueSync()
 	go func() {
 		defer close(awake)
@@ -86,89 +105,31 @@ func (x *Executor) hearingSignals(conn *pool.Conn, work func() (string, error)) 
 	return tag, err
 }
 
-// listener is hearingSignals for work in several stores at once, which may need the connection itself. That sleeps whenever only others work.
-type listener struct {
-	session *Executor
-	conn    *pool.Conn
-
-	mu            sync.Mutex
-	first, others int    // pipelines under way
-	stop          func() // is set during the sleep
-}
-
-// ownWait stands for a wait of the router's own, in the place of a store.
-const ownWait = -1
-
-// use comes before a pipeline to the store of that index, and returns what follows it. The listener may be nil.
-func (l *listener) use(at int) (done func()) {
-	if l == nil {
-		return func() {}
-	}
-	l.count(at, 1)
-	return func() { l.count(at, -1) }
-}
-
-func (l *listener) count(at, n int) {
-	l.mu.Lock()
-	defer l.mu.Unlock()
-	if at == 0 {
-		l.first += n
-	} else {
-		l.others += n
-	}
-	switch wanted := l.first == 0 && l.others > 0; {
-	case !wanted && l.stop != nil:
-		l.stop()
-		l.stop = nil
-	case wanted && l.stop == nil && l.conn.Lost() == nil && l.conn.TxStatus != 'E':
-		l.sleep()
-	}
-}
-
-func (l *listener) sleep() {
-	asleep, enough, awake := make(chan struct{}), make(chan struct{}), make(chan struct{})
-	go func() {
-		defer close(awake)
-		_, _ = l.session.hearingSignals(l.conn, func() (string, error) { // it interrupts the session itself
-			close(asleep)
-			<-enough
-			return "", nil
-		})
-	}()
-	select {
-	case <-asleep:
-	case <-awake:
-	}
-	l.stop = func() {
-		close(enough)
-		<-awake
-	}
-}
-
 // awaitingStores comes before a wait of the router's own, which uses no connection, and returns what takes that wait's error.
 // Most are over at once, so the sleep begins only after a moment.
 func (x *Executor) awaitingStores() (done func(error) error) {
 	conn := x.Signalled()
-	if conn == nil {
+	if conn == nil || conn.TxStatus == 'E' {
 		return func(err error) error { return err }
 	}
-	l, sleeping := &listener{session: x, conn: conn}, make(chan func(), 1)
-	timer := time.AfterFunc(sleepAfter, func() { sleeping <- l.use(ownWait) })
+	waited, heard := make(chan error, 1), make(chan error)
+	timer := time.AfterFunc(sleepAfter, func() {
+		_, err := x.hearingSignals(conn, func() (string, error) {
+			err := <-waited
+			return "", cmp.Or(err, x.Tx.Interruption())
+		})
+		heard <- err
+	})
 	return func(err error) error {
-		if !timer.Stop() {
-			(<-sleeping)()
-			err = cmp.Or(err, x.Tx.Interruption())
+		if timer.Stop() {
+			return err
 		}
-		return l.explain(err)
+		waited <- err
+		if err = <-heard; err != nil && conn.Lost() != nil {
+			return x.Doomed
+		}
+		return err
 	}
-}
-
-// explain takes the error of the work.
-func (l *listener) explain(err error) error {
-	if l.conn.Lost() != nil && l.session.Doomed != nil && err != nil {
-		return l.session.Doomed
-	}
-	return err
 }
 
 // wake ends the sleep. A cancel request costs the store a process, so it is only for when a query has not done that.

@@ -35,6 +35,7 @@ type step struct {
 var steps = []step{
 	{"execute", state.Executes, (*session).expandExecute},
 	{"keywords", func(p *analyze.Plan) bool { return p.State.Respell }, (*session).quoteNames},
+	{"unlock all", state.UnlocksAll, (*session).SpareUnlocking},
 	{"name sequences", isOpaque, func(s *session, r *state.Request) error { return s.Sequences.NameSequences(r) }},
 	{"currval", func(p *analyze.Plan) bool { return p.LastValue && p.Kind != analyze.DDL && p.Kind != analyze.Prepare },
 		func(s *session, r *state.Request) error { return s.Sequences.SupplySequences(r) }},

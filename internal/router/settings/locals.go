@@ -19,6 +19,7 @@ import (
 	"cleave/internal/router/lazy"
 	"cleave/internal/router/state"
 	"cleave/internal/sql/analyze"
+	"cleave/internal/sql/catalog"
 	"cleave/internal/store/pool"
 )
 
@@ -63,9 +64,7 @@ func (k *Keeper) TrySetLocally(r *state.Request, rereads func(setting string) bo
 				p.Conn().MayDefine(name)
 			}
 		}
-		// Unlike set_config, SET takes no snapshot, so SET TRANSACTION may still follow it.
-		set := "SET LOCAL " + `"` + strings.ReplaceAll(name, ".", `"."`) + `" = E'` + escapes.Replace(values[i]) + "'"
-		k.Tx.Record(state.Logged{Query: wire.Query{SQL: set, Once: true}, Locals: []string{name}, Value: &values[i]}, nil)
+		k.Tx.Record(state.Logged{Query: setQuery(name, true, values[i]), Locals: []string{name}, Value: &values[i]}, nil)
 		row[i] = append([]byte{}, values[i]...)
 	}
 	k.Tx.SetLocally = true
@@ -83,6 +82,37 @@ func (k *Keeper) TrySetLocally(r *state.Request, rereads func(setting string) bo
 	k.Out.Row(row)
 	k.Tx.Queried = true
 	return "SELECT 1", nil
+}
+
+// setQuery takes no snapshot, unlike set_config, so SET TRANSACTION may still follow it.
+func setQuery(name string, local bool, items ...string) wire.Query {
+	for i, item := range items {
+		items[i] = "E'" + escapes.Replace(item) + "'"
+	}
+	set := "SET"
+	if local {
+		set += " LOCAL"
+	}
+	return wire.Query{SQL: set + ` "` + strings.ReplaceAll(name, ".", `"."`) + `" = ` + strings.Join(items, ", "), Once: true}
+}
+
+var (
+	plainName   = regexp.MustCompile(`^[a-z_][a-z0-9_.]{0,62}$`)
+	printable   = regexp.MustCompile(`^[ -~]*$`)
+	plainList   = regexp.MustCompile(`^(("\$user"|[a-z_][a-z0-9_]*), )+$`)
+	quotesItems = regexp.MustCompile(`search_path|tablespaces|libraries`)
+)
+
+// asSet returns one of pool.Assignments as a SET, if that gives the same value.
+func asSet(assignment wire.Query, local bool) wire.Query {
+	switch name, value := string(assignment.Params[0]), string(assignment.Params[1]); {
+	case !plainName.MatchString(name) || !printable.MatchString(value):
+	case !quotesItems.MatchString(name):
+		return setQuery(name, local, value)
+	case plainList.MatchString(value+", ") && !IsCustom(name):
+		return setQuery(name, local, catalog.SplitPath(value)...)
+	}
+	return assignment
 }
 
 // applyLocal changes an env, and returns the value as SHOW would print it.

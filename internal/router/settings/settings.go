@@ -133,13 +133,15 @@ func (k *Keeper) Set(r *state.Request, inside func(*txn.Participant, *state.Requ
 	if resets { // a pooled connection does not know the client's start-up values
 		back := maps.Clone(k.Startup)
 		maps.DeleteFunc(back, func(name, _ string) bool { return r.Name != "" && name != r.Name })
-		queries = append(queries, pool.Assignments(back, r.Local)...)
+		for _, q := range pool.Assignments(back, r.Local) {
+			queries = append(queries, asSet(q, r.Local))
+		}
 	}
 	p := tx.Participant(k.NearestStore())
 	if r.Name == "seed" {
 		return inside(p, r)
 	}
-	if len(queries) > 1 { // unlike SET, the assignments take a snapshot
+	if slices.ContainsFunc(queries[1:], func(q wire.Query) bool { return q.Params != nil }) { // unlike SET, an assignment takes a snapshot
 		if err := k.Tx.BeforeSnapshot(p); err != nil {
 			return "", err
 		}

@@ -1,6 +1,7 @@
 package state
 
 import (
+	"regexp"
 	"slices"
 
 	"cleave/internal/pg/sqlstate"
@@ -74,4 +75,21 @@ func (s *Session) RefuseUnguarded(r *Request) error {
 	e := sqlstate.Errorf(sqlstate.Unsupported, "a procedure would commit in store %s, where the session's advisory lock cannot protect it", home.Name)
 	e.Hint = "Send each COMMIT from the client, or release the lock first."
 	return e
+}
+
+var unlocksAll = regexp.MustCompile(`(?i)^\s*select\s+(pg_catalog\s*\.\s*)?pg_advisory_unlock_all\s*\(\s*\)\s*$`)
+
+// UnlocksAll is true of the statement with which many pools reset a connection.
+func UnlocksAll(p *analyze.Plan) bool {
+	return p.Advisory && p.Stored == nil && unlocksAll.MatchString(p.Shape)
+}
+
+// SpareUnlocking leaves that call out for a session that can hold no such lock. It would release the router's own, which costs the connection.
+func (s *Session) SpareUnlocking(r *Request) error {
+	if len(s.Pinned) > 0 || s.Tx.BegunAt(s.Stores.First()) {
+		return nil
+	}
+	q := r.Query
+	q.SQL = `SELECT pg_catalog.pg_sleep(0) AS pg_advisory_unlock_all`
+	return s.Rewrite(r, q)
 }

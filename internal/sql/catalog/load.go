@@ -261,7 +261,7 @@ func (l linker) linkConstraints() {
 		r := l.byOID[row.Relation]
 		row.Columns = r.numbered(row.Numbers)
 		l.depend(&row.Uses, row.part)
-		if r.Kind != Table || r.Root != r || r.Children != nil {
+		if r.Root.Kind != PartitionedTable && (r.Kind != Table || r.Root != r || r.Children != nil) {
 			row.Uses.keepOwnClock()
 		}
 		r.Checks = append(r.Checks, &row.Check)
@@ -321,8 +321,9 @@ func (l linker) linkRules() {
 		} else {
 			r.HasRules, r.RuleSelects = true, r.RuleSelects || row.Tree.actionSelects
 			r.RuleEvents |= map[string]Event{"2": Update, "3": Insert, "4": Delete}[row.Event]
-			l.depend(&r.Rules, row.part)
-			r.Rules.keepOwnClock()
+			if l.depend(&r.Rules, row.part); row.Tree.roundsTime {
+				r.Rules.keepOwnClock()
+			}
 		}
 	}
 	for _, row := range l.dump.Policies {

@@ -220,7 +220,7 @@ BEGIN
         SELECT oid FROM pg_namespace WHERE nspname !~ '^pg_' AND nspname NOT IN ('information_schema', 'cleave')
     ), rels AS (
         SELECT c.* FROM unnest(scope) rel, LATERAL (
-            SELECT oid, oid::regclass AS name, relkind, reloptions, relhassubclass, relnamespace FROM pg_class WHERE oid = rel OFFSET 0) c
+            SELECT oid, oid::regclass AS name, relkind, reloptions, relnamespace FROM pg_class WHERE oid = rel OFFSET 0) c
         WHERE relnamespace IN (TABLE schemas)
     )
     SELECT pg_get_functiondef(p.oid), concat(prosqlbody, proargdefaults)
@@ -244,11 +244,15 @@ BEGIN
         'SELECT cleave.mark_check_valid(%5$L, %2$L, %4$L)',
         name, conname, pg_get_constraintdef(k.oid), convalidated, r.oid), conbin::text
     FROM rels r, LATERAL (SELECT * FROM pg_constraint WHERE conrelid = r.oid OFFSET 0) k
-    WHERE cleave.reads_time(conbin) AND coninhcount = 0 AND NOT relhassubclass AND relkind = 'r'
+    WHERE cleave.reads_time(conbin) AND coninhcount = 0 AND (relkind = 'p' OR relkind = 'r' AND NOT EXISTS (SELECT FROM pg_inherits WHERE inhparent = r.oid))
     UNION ALL
     SELECT concat(format('ALTER POLICY %I ON %s', polname, name),
         ' USING (' || pg_get_expr(polqual, polrelid) || ')', ' WITH CHECK (' || pg_get_expr(polwithcheck, polrelid) || ')'), concat(polqual, polwithcheck)
     FROM rels r, LATERAL (SELECT * FROM pg_policy WHERE polrelid = r.oid OFFSET 0) p WHERE cleave.reads_time(concat(polqual, polwithcheck))
+    UNION ALL
+    SELECT regexp_replace(pg_get_ruledef(w.oid), '^CREATE', 'CREATE OR REPLACE'), concat(ev_qual, ev_action)
+    FROM rels r, LATERAL (SELECT * FROM pg_rewrite WHERE ev_class = r.oid AND ev_type <> '1' OFFSET 0) w
+    WHERE cleave.reads_time(concat(ev_qual, ev_action)) AND ev_action !~ 'SQLVALUEFUNCTION :op [2468] '
     UNION ALL
     SELECT concat('CREATE OR REPLACE VIEW ', name, ' WITH (' || array_to_string(reloptions, ', ') || ')', ' AS ', pg_get_viewdef(r.oid)),
         ev_action::text

@@ -175,6 +175,10 @@ $template$;
 CREATE FUNCTION cleave.key_query_template() RETURNS text LANGUAGE sql IMMUTABLE RETURN $template$
 CREATE TABLE IF NOT EXISTS cleave.key_{id}_lock ();
 
+-- A migration may replace these functions while one waits for its table, whose names it spells. So the first to use a table locks it,
+-- and calls its successor if this one has gone by then.
+CREATE FUNCTION cleave.key_{id}_of_{edition}() RETURNS void LANGUAGE sql AS '';
+
 CREATE FUNCTION cleave.key_{id}_children(text[]) RETURNS TABLE (key text, {child_fields})
 LANGUAGE plpgsql STABLE ROWS 1 SET search_path = pg_catalog, pg_temp {settings} AS $body$
 #variable_conflict use_column
@@ -205,8 +209,16 @@ BEGIN{parent_guard}
     BEGIN -- waits for LOCK as PostgreSQL's own check does, and keeps nothing that a flip would wait for
         LOCK ONLY {parent} IN ROW SHARE MODE;
         RAISE no_data_found;
-    EXCEPTION WHEN no_data_found THEN
+    EXCEPTION WHEN no_data_found OR undefined_table OR invalid_schema_name THEN
     END;
+    BEGIN
+        LOCK ONLY {parent} IN ACCESS SHARE MODE;
+    EXCEPTION WHEN undefined_table OR invalid_schema_name THEN
+    END;
+    IF to_regproc('cleave.key_{id}_of_{edition}') IS NULL THEN
+        RETURN QUERY SELECT * FROM cleave.key_{id}_probe($1, $2, $3, $4);
+        RETURN;
+    END IF;
     settled := current_setting('transaction_isolation') = 'read committed' AND NOT EXISTS (SELECT FROM pg_prepared_xact());
     FOR key, present, young IN
         SELECT CASE WHEN p.xmax IS DISTINCT FROM '0' THEN k.key END, p.xmax IS NOT NULL, p.young FROM cleave.key_{id}_children($2) k
@@ -225,6 +237,14 @@ CREATE FUNCTION cleave.key_{id}_pin(text, text[]) RETURNS SETOF text
 LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp SET row_security = off SET plan_cache_mode = force_generic_plan AS $body$
 BEGIN{parent_guard}
     PERFORM cleave.require_token($1);
+    BEGIN
+        LOCK ONLY {parent} IN ROW SHARE MODE;
+    EXCEPTION WHEN undefined_table OR invalid_schema_name THEN
+    END;
+    IF to_regproc('cleave.key_{id}_of_{edition}') IS NULL THEN
+        RETURN QUERY SELECT cleave.key_{id}_pin($1, $2);
+        RETURN;
+    END IF;
     RETURN QUERY SELECT k.key FROM cleave.key_{id}_children($2) k
     WHERE NOT EXISTS (SELECT FROM {parent_rows} p WHERE {parent_matches} FOR KEY SHARE);
 END $body$;
@@ -234,6 +254,14 @@ CREATE FUNCTION cleave.key_{id}_gone(text, text[]) RETURNS SETOF text
 LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp SET row_security = off AS $body$
 BEGIN{parent_guard}
     PERFORM cleave.require_token($1);
+    BEGIN
+        LOCK ONLY {parent} IN ROW SHARE MODE;
+    EXCEPTION WHEN undefined_table OR invalid_schema_name THEN
+    END;
+    IF to_regproc('cleave.key_{id}_of_{edition}') IS NULL THEN
+        RETURN QUERY SELECT cleave.key_{id}_gone($1, $2);
+        RETURN;
+    END IF;
     RETURN QUERY SELECT k.key FROM cleave.key_{id}_parents($2) k
     WHERE NOT EXISTS (SELECT FROM {parent_rows} p WHERE {same_parent} FOR KEY SHARE);
 END $body$;
@@ -315,8 +343,16 @@ LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $body
 DECLARE
     locks bigint := cleave.key_setting('cleave.key_exclusions') + coalesce(cardinality($2), 0);
 BEGIN
-    PERFORM cleave.require_token($1), set_config('cleave.key_exclusions', locks::text, true);
-    LOCK ONLY {child} IN ROW SHARE MODE; -- which a flip waits for
+    PERFORM cleave.require_token($1);
+    BEGIN
+        LOCK ONLY {child} IN ROW SHARE MODE; -- which a flip waits for
+    EXCEPTION WHEN undefined_table OR invalid_schema_name THEN
+    END;
+    IF to_regproc('cleave.key_{id}_of_{edition}') IS NULL THEN
+        PERFORM cleave.key_{id}_exclude($1, $2);
+        RETURN;
+    END IF;
+    PERFORM set_config('cleave.key_exclusions', locks::text, true);
     IF $2 IS NOT NULL AND locks <= 16 * cleave.max_locks() THEN
         LOCK cleave.key_{id}_lock IN ROW EXCLUSIVE MODE;
         PERFORM pg_advisory_xact_lock(hash_record_extended(ROW({parent_hashed}), {id})) FROM cleave.key_{id}_parents($2) k;

@@ -186,3 +186,16 @@ BEGIN
 EXCEPTION WHEN query_canceled THEN
     NULL;
 END $$;
+
+-- The same for a cancel that cleave.forward_cancels passes on from another process. It also returns once that one has ended.
+CREATE FUNCTION cleave.await_signal_for(process int) RETURNS void LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
+BEGIN
+    PERFORM pg_advisory_xact_lock_shared(1668050462, process);
+    RAISE INFO 'waiting for a signal';
+    LOOP
+        PERFORM pg_sleep(0.05), pg_stat_clear_snapshot();
+        EXIT WHEN NOT EXISTS (SELECT FROM pg_stat_get_activity(process));
+    END LOOP;
+EXCEPTION WHEN query_canceled THEN
+    NULL;
+END $$;

@@ -1,6 +1,5 @@
 #!/usr/bin/python3
 """A READ COMMITTED transaction that has read now() in one store, and then meets a rule with CURRENT_TIMESTAMP in another, succeeds at its first try."""
-# Expected to fail.
 import pathlib
 import sys
 

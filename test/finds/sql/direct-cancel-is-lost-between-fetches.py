@@ -1,5 +1,4 @@
 #!/usr/bin/python3
-# Expected to fail, by a race.
 """A cancel from a direct connection is lost if it comes between two of a statement's fetches, so the statement commits. Breaks T1.
 
 The session's process in the first store is idle for a round trip then, and PostgreSQL drops a cancel that finds it so.

@@ -28,7 +28,7 @@ END $$;
 
 -- For a check that has been dropped and added again NOT VALID, with the same meaning.
 CREATE FUNCTION cleave.mark_check_valid(rel oid, name name, valid boolean) RETURNS void LANGUAGE sql SET search_path = pg_catalog, pg_temp AS $$
-    UPDATE pg_constraint SET convalidated = valid WHERE (conrelid = rel OR contypid = rel) AND conname = name
+    UPDATE pg_constraint SET convalidated = valid WHERE (conrelid = ANY (rel || ARRAY(SELECT relid::oid FROM pg_partition_tree(rel))) OR contypid = rel) AND conname = name
 $$;
 
 REVOKE ALL ON FUNCTION cleave.stop_cycling, cleave.mark_check_valid FROM PUBLIC;
