@@ -103,7 +103,7 @@ func (a *advance) serve(t *txn) {
 	if k := t.ticket; k != nil && t.Want == Commit && k.isInterleaved() { // before it can spoil a batch
 		k.passed = true
 	}
-	if k := t.ticket; k != nil && t.Want != Free && t.Want != Claim && !k.holds() {
+	if k := t.ticket; k != nil && t.Want != Free && t.Want != Outwait && t.Want != Claim && !k.holds() {
 		a.answer(t, Passed)
 		return
 	}
@@ -124,6 +124,11 @@ func (a *advance) serve(t *txn) {
 		a.letDraw(t)
 	case Commit:
 		a.admit(t)
+	case Stake:
+		t.staked = true
+		a.answer(t, Granted)
+	case Outwait:
+		a.outwait(t)
 	case nothing:
 	}
 }

@@ -79,6 +79,8 @@ const (
 	Approach      // an answer once few holders are ahead of it. It keeps its place for a Hold.
 	Roam          // that some tables have no tickets, until End
 	Draw          // a ticket's turn at some sequences, until Drawn
+	Stake         // that an Outwait waits for it at the rows, until End
+	Outwait       // an answer once the earlier stakes in the rows have ended
 )
 
 // Request is an event from a transaction.
@@ -189,6 +191,8 @@ type txn struct {
 	shown     bool     // it has been sole, so its client may know values that it has yet to lock
 	roams     []string // tables, since heldSince
 	pinned    []string // rows of those
+	staked    bool
+	behind    *txn // whose stake it was last found to wait for
 	claims    []string
 	waited    bool          // for a claim
 	near      bool          // its Approach has been answered
@@ -282,7 +286,7 @@ func (q *Queue) Ask(now time.Time, id ID, r Request) {
 	switch k := t.ticket; {
 	case r.Ticketed && (k == nil || r.Want == Commit && r.IDs && k.first != 0): // hidden ids would have no place in its order
 		q.answer(t, Passed)
-	case !r.Ticketed && !r.Sole && r.Want != Free: // it has locked the ticket's rows, or never heard of it
+	case !r.Ticketed && !r.Sole && r.Want != Free && r.Want != Outwait: // it has locked the ticket's rows, or never heard of it
 		q.dropTicket(t)
 	}
 }

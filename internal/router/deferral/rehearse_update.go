@@ -97,6 +97,7 @@ func (d *Deferral) rehearseUpdate(r *state.Request, at *store.Store) (answer, er
 		r.ShowsNoDraws = true
 		return answer{tag: HoleTag}, nil
 	}
+	d.stake(item)
 	d.Tx.Revealed(nil)
 	return answer{tag: item.tag}, nil
 }
@@ -105,7 +106,7 @@ func (d *Deferral) rehearseUpdate(r *state.Request, at *store.Store) (answer, er
 // that selling out costs a wait rather than an abort.
 func (d *Deferral) foresee(r *state.Request, item *deferred) (answer, error) {
 	u := &d.use
-	for start, barred, sole := time.Now(), false, false; ; {
+	for start, barred, sole, outwaited := time.Now(), false, false, false; ; {
 		rivals := (u.rivals + 1) * len(d.Cluster.Routers)
 		if !item.hole {
 			rivals = max(rivals, reserveLeft, item.place)
@@ -132,9 +133,14 @@ func (d *Deferral) foresee(r *state.Request, item *deferred) (answer, error) {
 			return answer{doomed: true}, nil
 		case plenty || sole:
 			return answer{}, nil
-		case u.rivals > 0 && d.shouldYield(item, start):
+		case u.rivals > 0 && !outwaited && d.shouldYield(item, start):
 			if !d.yieldToRivals(u, item, min(2*time.Millisecond+time.Since(start)/4, longestYield)) {
 				return answer{}, d.Tx.Interruption()
+			}
+		case !outwaited && d.mayOutwaitStakes(item):
+			outwaited = true
+			if err := d.outwaitStakes(item); err != nil {
+				return answer{}, err
 			}
 		case item.hole:
 			return answer{}, nil
@@ -162,6 +168,9 @@ func (d *Deferral) probeUpdate(r *state.Request, item *deferred, rivals int) (ea
 	}
 	if item.steps = probe.Read(result); item.steps == nil {
 		return false, answer{obstacle: "its key finds no row, or one twice"}, nil
+	}
+	if item.runsLow() {
+		d.announce(runsLow(item.table.Table))
 	}
 	if item.steps[0].Failed {
 		return false, answer{obstacle: "a trigger of its table has failed at a commit"}, nil

@@ -58,8 +58,7 @@ func (d *Deferral) yieldToRivals(u *hotUse, item *deferred, pause time.Duration)
 // keepPlace takes a ticket for a row that is running low, so that the holders who take the last of it wait for this
 // transaction. It does not rely on that ticket, and so loses nothing if it is passed. It also learns of its rivals at other routers.
 func (d *Deferral) keepPlace(item *deferred) error {
-	if item.hole || d.ticket.taken || d.held != nil || d.Env.Timeouts.Lock > 0 ||
-		!slices.ContainsFunc(item.steps, func(step shape.Step) bool { return step.Matches && !step.Ample }) {
+	if item.hole || d.ticket.taken || d.held != nil || d.Env.Timeouts.Lock > 0 || !item.runsLow() {
 		return nil
 	}
 	stores, specs := d.places()

@@ -136,6 +136,7 @@ func (d *Deferral) runDeferredInserts(pick func(*deferred) bool) error {
 
 // runAllDeferred makes the transaction an ordinary one. It locks its hot rows as late as it can.
 func (d *Deferral) runAllDeferred() error {
+	defer d.endStakes()
 	err := d.lockAndRun()
 	if err == nil {
 		err = d.doom(d.confirmReads())

@@ -36,6 +36,11 @@ def elsewhere(dsn: str) -> Any:
     return [other(sql).result(30) for sql in statements], shopper("COMMIT").result()
 
 
+def failed(dsn: str) -> Any:
+    shopper, other = shopping(dsn, SELL, ORDER, "SELECT 1 / 0"), Client(dsn)
+    return [other(sql).result(30) for sql in CHECKOUT], shopper("COMMIT").result()
+
+
 def deadlock(dsn: str) -> Any:
     clerk, shopper = shopping(dsn, "SELECT pg_advisory_xact_lock(1)"), shopping(dsn, SELL, ORDER)
     answers = [clerk("SELECT FROM stock WHERE id = 1 FOR UPDATE"), shopper("SELECT pg_advisory_xact_lock(1)"), clerk("COMMIT", 0), shopper("COMMIT", 0)]
@@ -51,5 +56,6 @@ compare(STOCK + "CREATE TABLE orders (id serial PRIMARY KEY); CREATE TABLE reque
     "a range": beside(["UPDATE stock SET qty = qty + 50 WHERE id > 0 RETURNING qty"]),
     "the same key": beside(["BEGIN", SELL, "INSERT INTO requests VALUES (2)", KEYED, "COMMIT"], own=KEYED),
     "other rows, and a timeout": elsewhere,
+    "an order that has failed": failed,
     "a deadlock": deadlock,
 }, defers=True)

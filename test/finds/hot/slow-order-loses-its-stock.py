@@ -1,5 +1,4 @@
 #!/usr/bin/python3
-# Expected to fail.
 """An order that was told "UPDATE 1" is placed, however long it takes and however much others want meanwhile."""
 from typing import Any
 
