@@ -204,7 +204,8 @@ func (s *Statement) ChangesOwn(q *wire.Query, owns Owner) bool {
 func (r *Reading) Sorts() bool { return r.tree.GetSelectStmt().GetSortClause() != nil }
 
 // Confined says, by table, whether one execution can return nothing of any other row than the transaction's own.
-func (r *Reading) Confined(q *wire.Query, owns Owner) []bool {
+// Childless says that no other row refers to its new parent, as one may that was loaded with the keys off.
+func (r *Reading) Confined(q *wire.Query, owns Owner, childless func(*catalog.ForeignKey, string) bool) []bool {
 	if r.never || slices.ContainsFunc(r.equal, func(pair [2]int) bool { return unequal(q, pair[0], pair[1]) }) {
 		return slices.Repeat([]bool{true}, len(r.Tables))
 	}
@@ -236,7 +237,7 @@ func (r *Reading) Confined(q *wire.Query, owns Owner) []bool {
 				return k.Plain && slices.Equal(k.Columns, only) && owns(table, at.column, b.value)
 			}) ||
 			slices.ContainsFunc(table.ForeignKeys, func(k *catalog.ForeignKey) bool {
-				return k.Validated && slices.Equal(k.ChildColumns, only) && owns(k.Parent, k.ParentColumns[0], b.value)
+				return k.Validated && slices.Equal(k.ChildColumns, only) && owns(k.Parent, k.ParentColumns[0], b.value) && childless(k, b.value)
 			})
 	}
 	return confined

@@ -107,11 +107,14 @@ func (d *Deferral) learnsNothing(r *state.Request) bool {
 	case u.template == nil || len(r.Rereads)+len(r.Steady)+len(r.Locks) > 0:
 		return false
 	case u.Kind == shape.Read:
-		return u.reading != nil && !r.State.Calls && len(r.Sequences) == 0 && d.readsOnly(r) && !slices.Contains(u.reading.Confined(&u.query, d.hasStored), false)
+		return u.reading != nil && !r.State.Calls && len(r.Sequences) == 0 && d.readsOnly(r) && !slices.Contains(u.reading.Confined(&u.query, d.hasStored, seesOrphans), false)
 	}
 	return u.Kind == shape.Update && len(r.Changes) == 1 && !keys.NamesParents(r.Changes[0]) && slices.Equal(r.Reads, []*catalog.Relation{u.Table}) &&
 		u.ChangesOwn(&u.query, d.hasStored)
 }
+
+// seesOrphans is for a query that really runs.
+func seesOrphans(*catalog.ForeignKey, string) bool { return true }
 
 func (d *Deferral) hasPendingChild(key *catalog.ForeignKey) bool {
 	return d.has(func(item *deferred) bool { return item.table.Table == key.Child.Root.Qualified })

@@ -34,7 +34,9 @@ func (d *Deferral) mayOrphan(p *analyze.Plan) bool {
 // takesParents says whether a statement, or a trigger or a cascade of its, may delete the parents of such a key or set what that refers to.
 func takesParents(p *analyze.Plan, such func(*catalog.ForeignKey) bool) bool {
 	return slices.ContainsFunc(slices.Concat(p.Changes, p.Actions), func(change analyze.Change) bool {
-		sets := func(c *catalog.Column) bool { return slices.Contains(change.Columns, change.Table.Column(c.Name)) }
+		sets := func(c *catalog.Column) bool {
+			return c.Generated || slices.Contains(change.Columns, change.Table.Column(c.Name))
+		}
 		return slices.ContainsFunc(slices.Concat(change.Table.ReferencedBy, change.Table.Root.ReferencedBy), func(key *catalog.ForeignKey) bool {
 			return such(key) && (change.Deleted || slices.ContainsFunc(key.ParentColumns, sets))
 		})
@@ -97,7 +99,7 @@ func (d *Deferral) rehearseRead(r *state.Request) (answer, error) {
 	var rows []*ownRow
 	var counts []int
 	var stored []*catalog.Relation
-	for i, confined := range u.reading.Confined(&u.query, owns) {
+	for i, confined := range u.reading.Confined(&u.query, owns, d.isChildless) {
 		table := u.reading.Tables[i]
 		if !confined {
 			stored, counts = append(stored, table), append(counts, shape.Stored)
@@ -144,6 +146,11 @@ func (d *Deferral) rehearseRead(r *state.Request) (answer, error) {
 		d.Out.Row(row)
 	}
 	return answer{tag: result.Tag}, nil
+}
+
+func (d *Deferral) isChildless(key *catalog.ForeignKey, value string) bool {
+	results := d.readOutside([]*catalog.Relation{key.Child.Root}, rowsQuery(key.Child, key.ChildColumns, []string{value}))
+	return results != nil && len(results[0].Rows) == 0
 }
 
 // readsOnly says whether a query does no more than read the tables that it names.

@@ -121,16 +121,20 @@ func (d *Deferral) outdraw() {
 	}
 }
 
+func rowsQuery(table *catalog.Relation, columns []*catalog.Column, values []string) wire.Query {
+	terms := make([]string, len(columns))
+	for i, c := range columns {
+		terms[i] = fmt.Sprintf("%s OPERATOR(pg_catalog.=) $%d", pgx.Identifier{c.Name}.Sanitize(), i+1)
+	}
+	return wire.Text("SELECT true FROM "+table.Qualified+" WHERE "+strings.Join(terms, " AND "), values...)
+}
+
 // relyOnRow says whether a stored row is present or absent as expected, and has that confirmed under the hot rows' locks.
 func (d *Deferral) relyOnRow(table *catalog.Relation, columns []*catalog.Column, values []string, present bool) bool {
 	if values == nil || table.RowSecurity || len(d.reads) >= maxDeferred {
 		return false
 	}
-	terms := make([]string, len(columns))
-	for i, c := range columns {
-		terms[i] = fmt.Sprintf("%s OPERATOR(pg_catalog.=) $%d", pgx.Identifier{c.Name}.Sanitize(), i+1)
-	}
-	tables, q := []*catalog.Relation{table.Root}, wire.Text("SELECT true FROM "+table.Qualified+" WHERE "+strings.Join(terms, " AND "), values...)
+	tables, q := []*catalog.Relation{table.Root}, rowsQuery(table, columns, values)
 	results := d.readOutside(tables, q)
 	if results == nil || present != (len(results[0].Rows) > 0) {
 		return false
