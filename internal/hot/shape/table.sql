@@ -83,10 +83,10 @@ SELECT json_build_object(
     FROM pg_index WHERE indrelid = c.oid AND indisunique AND (indisready OR indisvalid)) x),
 
 'Indexes', (SELECT json_agg(x ORDER BY x.name) FROM (
-    SELECT i.relname AS name, pg_get_expr(indpred, indrelid) AS predicate, amname = 'btree' AS bounded,
+    SELECT i.relname AS name, pg_get_expr(indpred, indrelid) AS predicate, amname <> 'hash' AS bounded,
         ARRAY(SELECT pg_get_indexdef(indexrelid, n, false) FROM generate_series(1, indnatts) n) AS terms
     FROM pg_index JOIN pg_class i ON i.oid = indexrelid JOIN pg_am a ON a.oid = i.relam
-    WHERE indrelid = c.oid AND (indisready OR indisvalid) AND (num_nonnulls(indexprs, indpred) > 0 OR amname = 'btree' AND EXISTS (
+    WHERE indrelid = c.oid AND (indisready OR indisvalid) AND (num_nonnulls(indexprs, indpred) > 0 OR amname <> 'hash' AND EXISTS (
         SELECT FROM pg_attribute WHERE attrelid = indexrelid AND attlen < 0))) x),
 
 'Unproven', EXISTS (SELECT FROM pg_constraint WHERE conrelid = c.oid AND NOT convalidated),
