@@ -16,8 +16,8 @@ cleave survives the loss of power in all stores at once. So a restore point need
 | A named restore point in each store, on a cut | Chosen. The cut stops decisions and the applications' commits. |
 
 The cut is not enough. The relay passes no gate, so a follower's position could be ahead of its restored owner, whose reused transaction ids would then count as applied; or the owner's outbox could be
-trimmed past it. A hand-over that is in the log and not yet visible passes the cut's check of the version. Every write of a mover ends by locking a row of `cleave.authority`, so the point
-locks that table, and `cleave.meta`, for its three round trips. These windows were found by reading; no test has hit one.
+trimmed past it. A hand-over that is in the log and not yet visible passes the cut's check of the version. Every write of a relay or a flip ends by locking a row of `cleave.authority`, so the point
+locks that table, and `cleave.meta`, for its three round trips. [Other steps](bugs/point-spans-a-step-of-a-move.md) void the point.
 
 On two cores, beside one client's cross-store commits, twelve points held commits for 11 ms each on average. A point marks every table as read by cuts, so with one a minute all commits pass their gate. Neither cost has been measured in a full sale.
 

@@ -23,10 +23,18 @@ import (
 )
 
 // A restore point must be a state that a loss of power could have left: nothing in one store's log before it may follow from
-// anything after it in another's. A cut gives that for the applications' commits and for decisions. The steps of moves
+// anything after it in another's. A cut gives that for the applications' commits and for decisions. The steps of relays
 // and flips pass no gate, but each locks a row of cleave.authority or raises the version in cleave.meta.
 const holdMovesSQL = `BEGIN; SET LOCAL lock_timeout = '50ms'; SET LOCAL idle_in_transaction_session_timeout = '500ms';
 	LOCK cleave.authority, cleave.meta IN EXCLUSIVE MODE`
+
+// Those that set a move up or take it down lock neither, and an open migration may keep their tables from being locked. So a point
+// counts only if this is the same in each store before the first has it and after the last.
+const setUpSQL = `SELECT count(*) || ' ' || coalesce(sum(hashtextextended(xmin::text, 0)), 0) FROM (
+	SELECT xmin FROM cleave.split UNION ALL SELECT xmin FROM cleave.stand_ins UNION ALL SELECT xmin FROM cleave.captures
+	UNION ALL SELECT xmin FROM cleave.captured UNION ALL SELECT xmin FROM cleave.streams) versions`
+
+var errSetUp = errors.New("a move took a step while the point was being written")
 
 const (
 	markPatience    = 30 * time.Second
@@ -128,6 +136,7 @@ type writer struct {
 	*Place
 	grant *store.Grant
 	conn  *pgxpool.Conn
+	setUp *string
 }
 
 type writers []writer
@@ -163,7 +172,7 @@ func (t *Taker) mark(ctx context.Context, used []*store.Store, p *Point) error {
 			return err
 		}
 		defer conn.Release()
-		ws, everything = append(ws, writer{&p.Stores[i], g, conn}), append(everything, xact.Table{Store: s, Name: store.AllTables})
+		ws, everything = append(ws, writer{&p.Stores[i], g, conn, new(string)}), append(everything, xact.Table{Store: s, Name: store.AllTables})
 	}
 	if err := t.cutter.Do(ctx, everything, func(ctx context.Context) error { return ws.write(ctx, p) }); err != nil {
 		return err
@@ -195,13 +204,28 @@ func (t *Taker) mark(ctx context.Context, used []*store.Store, p *Point) error {
 func (ws writers) write(ctx context.Context, p *Point) error {
 	p.Time = time.Now().UTC().Truncate(time.Millisecond)
 	p.Name = p.Time.Format(nameLayout)
-	err := ws.exec(ctx, holdMovesSQL)
+	err := ws.each(func(w writer) error {
+		results, err := w.conn.Conn().PgConn().Exec(ctx, holdMovesSQL+"; "+setUpSQL).ReadAll()
+		if err == nil {
+			*w.setUp = string(results[len(results)-1].Rows[0][0])
+		}
+		return err
+	})
 	if err == nil {
 		err = ws.each(func(w writer) error {
 			err := w.conn.QueryRow(ctx, `SELECT at - '0/0', pg_walfile_name(at - 1) FROM pg_create_restore_point($1) at`, pgx.QueryExecModeExec, p.label()).
 				Scan(&w.Position.LSN, &w.Segment)
 			w.Position.Timeline = timelineOf(w.Segment)
 			return err
+		})
+	}
+	if err == nil {
+		err = ws.each(func(w writer) error {
+			var now string
+			if err := w.conn.QueryRow(ctx, setUpSQL, pgx.QueryExecModeExec).Scan(&now); err != nil || now == *w.setUp {
+				return err
+			}
+			return errSetUp
 		})
 	}
 	return errors.Join(err, ws.exec(ctx, `ROLLBACK`))
