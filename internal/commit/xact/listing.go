@@ -11,8 +11,8 @@ import (
 // ListingSQL returns the one row of a Listing. Any role may run it.
 const ListingSQL = `SELECT * FROM cleave.listing()`
 
-// countFinishSQL is a transaction of its own, between a participant's decision and its commit.
-const countFinishSQL = `SELECT set_config('synchronous_commit', 'off', true), nextval('cleave.finishes')`
+// countFinishSQL is a transaction of its own, between a participant's decision and its commit. A store that is being upgraded has no count yet.
+const countFinishSQL = `SELECT set_config('synchronous_commit', 'off', true), nextval(to_regclass('cleave.finishes'))`
 
 // Listing has the participants that were prepared on a server at one moment.
 //

@@ -66,7 +66,7 @@ func (x *Executor) runInOrder(p *txn.Participant, r *state.Request, how strategy
 // bindInOrder takes a query's snapshot, which PostgreSQL does at its Bind. Nothing of it runs, so that can be repeated.
 func (x *Executor) bindInOrder(p *txn.Participant, r *state.Request) error {
 	var sink wire.Sink = &x.relay
-	return x.Tx.InOrder(p.Store, r.InOrder, func() (before, after xact.Listing, err error) {
+	return x.Tx.InOrder(p, r.InOrder, func() (before, after xact.Listing, err error) {
 		l := state.Listing{Twice: true}
 		p.Conn().QueueClosePortal(r.Portal.Name)
 		p.Conn().QueueInto(&listingQuery, &l.Before)
@@ -86,9 +86,10 @@ func (x *Executor) openInOrder(p *txn.Participant, r *state.Request, tables []st
 	if r.Kind == analyze.Declare {
 		name = r.Name
 	}
-	defer func() { r.Listing = nil }()
-	err = x.Tx.InOrder(p.Store, tables, func() (before, after xact.Listing, err error) {
+	defer func(was wire.Portal) { r.Listing, r.Portal = nil, was }(r.Portal)
+	err = x.Tx.InOrder(p, tables, func() (before, after xact.Listing, err error) {
 		if r.Listing != nil {
+			r.Portal.Describe = false // the client has had that
 			p.Conn().QueueClosePortal(name)
 			p.Conn().QueueClosePortal(r.Portal.Name)
 		}

@@ -11,6 +11,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
 	"cleave/internal/commit/xact"
+	"cleave/internal/pg/sqlstate"
 	"cleave/internal/pg/wire"
 	"cleave/internal/store"
 )
@@ -23,9 +24,14 @@ const (
 	triesBeforeCut = 2
 	// firstCutWait is how long it then waits before it hopes again. A deferred check may hold a gate while it waits for the reader's own rows.
 	firstCutWait = 300 * time.Millisecond
+	// lastCutWait is reached after about ten seconds of those.
+	lastCutWait = 2500 * time.Millisecond
 )
 
-var errCutIsSlow = errors.New("the cut is slow")
+var (
+	errCutIsSlow = errors.New("the cut is slow")
+	errNoOrder   = sqlstate.Errorf(sqlstate.Retry, "could not take a snapshot between cross-store commits")
+)
 
 var orderCuts = promauto.NewCounter(prometheus.CounterOpts{
 	Name: "cleave_read_cuts_total", Help: "Cuts that reads of one store have asked for, because cross-store commits kept overlapping their snapshots.",
@@ -37,26 +43,28 @@ func (tx *Tx) Lags(at *store.Store, before, after xact.Listing, tables []string)
 }
 
 // InOrder has a snapshot taken until one counts for the tables. Each call of take discards the last, and returns the listings around the new one.
-func (tx *Tx) InOrder(at *store.Store, tables []string, take func() (before, after xact.Listing, err error)) error {
-	for wait := firstCutWait; ; wait *= 4 {
+func (tx *Tx) InOrder(p *Participant, tables []string, take func() (before, after xact.Listing, err error)) error {
+	var before, after xact.Listing
+	snapshot := func(context.Context) (err error) {
+		before, after, err = take()
+		return err
+	}
+	for wait := firstCutWait; wait < lastCutWait; wait += wait / 4 {
 		for range triesBeforeCut {
-			before, after, err := take()
-			if err != nil {
+			if err := snapshot(tx.ctx); err != nil {
 				return err
 			}
-			if lags, err := tx.Lags(at, before, after, tables); !lags {
+			if lags, err := tx.Lags(p.Store, before, after, tables); !lags {
 				return err
 			}
 		}
 		ctx, cancel := context.WithTimeoutCause(tx.ctx, wait, errCutIsSlow)
-		err := tx.onCut(ctx, at, tables, func(context.Context) error {
-			_, _, err := take()
-			return err
-		})
+		err := tx.onCut(ctx, p.Store, tables, snapshot)
 		if cancel(); !errors.Is(err, errCutIsSlow) {
 			return err
 		}
 	}
+	return errNoOrder
 }
 
 func (tx *Tx) onCut(ctx context.Context, at *store.Store, tables []string, snapshot func(context.Context) error) error {
@@ -89,7 +97,7 @@ func (tx *Tx) OrderSnapshot(p *Participant, tables []string) error {
 			return tx.snapshot([]*Participant{p})
 		})
 	}
-	return tx.InOrder(p.Store, tables, func() (before, after xact.Listing, err error) {
+	return tx.InOrder(p, tables, func() (before, after xact.Listing, err error) {
 		if taken {
 			tx.Drop(p)
 		}

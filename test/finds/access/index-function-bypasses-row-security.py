@@ -37,8 +37,8 @@ with cluster("shared,s1", nodes=1, routers=1) as c:
         try:
             who.execute(sql)
             got.append(False)
-        except psycopg.errors.FeatureNotSupported:
-            got.append(True)
+        except psycopg.Error as error:
+            got.append(error.sqlstate == "0A000" or error.sqlstate)
     expected = [True] + [refused for *_, refused in steps]
     seen = sum(log.read_text().count("saw hidden") for log in (c.dir / "logs").iterdir())
     verdict(not seen and got == expected, f"expected the function to see no row, and it saw one {seen} times; expected the refusals {expected}, got {got}")

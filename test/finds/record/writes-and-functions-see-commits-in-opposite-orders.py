@@ -25,6 +25,8 @@ with tempfile.TemporaryDirectory() as traps, concurrent.futures.ThreadPoolExecut
         a.execute("""CREATE TABLE orders (n int); CREATE TABLE invoices (n int); CREATE TABLE totals (n int);
             CREATE FUNCTION counted() RETURNS int LANGUAGE plpgsql AS 'BEGIN PERFORM FROM totals; RETURN (SELECT count(*) FROM invoices); END'""")
         c.split("g", "orders", "s1")
+        for coordinator in c.status()["coordinators"]:  # none may finish A for its router
+            c.kill(coordinator["name"])
         a.execute(WRITE + "; COMMIT")
         for conn in a, b:
             conn.execute(WRITE)
