@@ -24,6 +24,7 @@ func TestReadShowsNoCommitWithoutAnEarlierOne(t *testing.T) {
 	}
 	for name, statements := range map[string][]string{
 		"quick":        {count},
+		"old switch":   {`SET cleave.barrier = off`, count},
 		"in a block":   {`BEGIN`, count},
 		"that may err": {count + ` AND 1 / (n + 1) >= 0`},
 		"cursor":       {`BEGIN`, `DECLARE c CURSOR FOR ` + count, `FETCH c`},
@@ -32,7 +33,7 @@ func TestReadShowsNoCommitWithoutAnEarlierOne(t *testing.T) {
 			read := func() (got int, err error) {
 				defer func() { _, _ = reader.Exec(t.Context(), `ROLLBACK`) }()
 				for _, sql := range statements[:len(statements)-1] {
-					if _, err := reader.Exec(t.Context(), sql); err != nil {
+					if _, err := reader.PgConn().ExecParams(t.Context(), sql, nil, nil, nil, nil).Close(); err != nil {
 						return 0, err
 					}
 				}

@@ -22,7 +22,7 @@ import (
 
 // mayNeedWatch is false for a statement that needs no marks, whichever tables are crossed.
 func (x *Executor) mayNeedWatch(r *state.Request) bool {
-	if x.Env.NoBarrier || len(x.Tx.View.Seeded) < 2 || x.Tx.Frozen != nil {
+	if len(x.Tx.View.Seeded) < 2 || x.Tx.Frozen != nil {
 		return false
 	}
 	other := func(rel *catalog.Relation) bool { return rel != r.Reads[0] }

@@ -47,7 +47,7 @@ func describePlan(analysis *analyze.Plan, p *plan) string {
 			words = append(words, st.name)
 		}
 	}
-	alone := strategy.Statement{Plan: analysis, Request: strategy.Request{Alone: true}, Session: strategy.Session{NoBarrier: true}}
+	alone := strategy.Statement{Plan: analysis, Request: strategy.Request{Alone: true}}
 	how, _ := strategy.Choose(&alone)
 	if how == strategy.Routed {
 		alone.Stores = 1

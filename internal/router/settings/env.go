@@ -48,11 +48,10 @@ func (k *Keeper) envQuery() wire.Query {
 	return wire.Query{SQL: "SELECT pg_catalog.current_setting('" + strings.Join(k.envNames(), "'), pg_catalog.current_setting('") + "')"}
 }
 
-var optionsQuery = wire.Query{SQL: `SELECT nullif(pg_catalog.current_setting('cleave.barrier', true), '')::bool,
-	nullif(pg_catalog.current_setting('cleave.standby', true), '')::bool`}
+var optionsQuery = wire.Query{SQL: `SELECT nullif(pg_catalog.current_setting('cleave.standby', true), '')::bool`}
 
 func readOptions(r wire.Result) state.Choices {
-	return state.Choices{NoBarrier: string(r.Rows[0][0]) == "f", Standby: state.IsTrue(r.Rows[0][1])}
+	return state.Choices{Standby: state.IsTrue(r.Rows[0][0])}
 }
 
 // readEnv reads the settings of a connection that is in no transaction, after other queries, whose results it returns.

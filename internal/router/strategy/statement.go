@@ -94,7 +94,6 @@ type Session struct {
 	KeysPending   bool // it has foreign keys to check
 	Pinned        bool // it keeps connections between transactions
 	Timed         bool // it has a statement_timeout
-	NoBarrier     bool
 	Standby       bool // it asks for one, and its transaction has nothing in any store, nor anything to tell one
 }
 
@@ -228,7 +227,7 @@ func (s *Statement) mayBeListed() bool {
 
 func (s *Statement) mayPrecedeBarrier() bool {
 	return s.Home.State != nil && len(s.Home.State.Marks) > 0 && !xact.SchemaCrossed(s.Home.State) && len(s.Rereads) == 0 &&
-		!s.KeepsSnapshot && !s.NoBarrier && !s.ChangedSchema && !s.Portal && !s.RowLimit && (!s.Simple || s.Params == 0) && LeavesNothing(s.Plan)
+		!s.KeepsSnapshot && !s.ChangedSchema && !s.Portal && !s.RowLimit && (!s.Simple || s.Params == 0) && LeavesNothing(s.Plan)
 }
 
 // mayNote says whether a key trigger may leave the router a note. The stores hear of a new one with the session's view,

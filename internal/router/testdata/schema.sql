@@ -77,7 +77,7 @@ REINDEX TABLE CONCURRENTLY there
 
 SET cleave.barrier = off; SHOW cleave.barrier; SELECT count(*) FROM there
 SHOW cleave.barrier; RESET cleave.barrier
-22P02 SET cleave.barrier = maybe
+22P02 SET cleave.standby = maybe
 42501 DECLARE "cleave.barrier" CURSOR WITH HOLD FOR TABLE cleave.meta
 SELECT count(*) FROM there
 

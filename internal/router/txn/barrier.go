@@ -21,7 +21,7 @@ var WholeStore = []string{store.AllTables}
 // seen part of are whole in this store. A blind write only starts the wait, for its commit to finish.
 func (tx *Tx) AwaitBarrier(p *Participant, plan *analyze.Plan) error {
 	g, err := p.Store.AwaitBriefly(tx.ctx) // only a lease vouches for the absence of a mark
-	if err != nil || len(g.State.Marks) == 0 || tx.Frozen != nil || tx.NoBarrier {
+	if err != nil || len(g.State.Marks) == 0 || tx.Frozen != nil {
 		return err
 	}
 	state := g.State
@@ -50,7 +50,7 @@ func readsAnything(plan *analyze.Plan) bool {
 func (tx *Tx) AwaitBarrierForConstraints() error {
 	var waiting []*Participant
 	for _, p := range tx.participants {
-		if !p.begun || len(p.consults) == 0 || tx.Frozen != nil || tx.NoBarrier {
+		if !p.begun || len(p.consults) == 0 || tx.Frozen != nil {
 			continue
 		}
 		g, err := p.Store.AwaitBriefly(tx.ctx)
@@ -160,7 +160,7 @@ func (tx *Tx) AwaitBarrierAt(ctx context.Context, at *store.Store, tables []stri
 // WritesCrossed says whether the participant's writes could become visible ahead of a transaction that they follow.
 func (tx *Tx) WritesCrossed(p *Participant) bool {
 	state := p.Store.Last().State
-	return !tx.NoBarrier && slices.ContainsFunc(p.Wrote, func(table string) bool { return xact.Ordered(state, table) })
+	return slices.ContainsFunc(p.Wrote, func(table string) bool { return xact.Ordered(state, table) })
 }
 
 // StartBarriersToCommit begins those that a commit would need now.
@@ -239,7 +239,7 @@ func (tx *Tx) KeepWatched(at *store.Store, tables []string) (stop func()) {
 
 // watchStore comes before a SERIALIZABLE transaction's one snapshot, which may come to read any table.
 func (tx *Tx) watchStore(p *Participant) error {
-	if p.snapshotted || tx.NoBarrier {
+	if p.snapshotted {
 		return nil
 	}
 	g, err := p.Store.AwaitBriefly(tx.ctx)

@@ -1,0 +1,9 @@
+# A documented switch gave up P6, and direct clients have no barrier (N32)
+
+- **Found by** reading the project's own records.
+- **How it showed.** A session with `cleave.barrier = off` could see half of a cross-store commit. So can a direct client.
+- **Fix.** The switch has no effect. It is still accepted, so programs that set it keep working.
+- **Test.** `TestReadShowsNoCommitWithoutAnEarlierOne`.
+- **Cost.** Those sessions wait for barriers like any other.
+- **Still open.** `test/finds/record/direct-client-sees-half-a-commit.py`. No fix was built. A store cannot ask a decider, and the read guard runs only when a query is planned.
+  It could refuse every direct read of a crossed table, but a team reads its own store that way.
