@@ -13,4 +13,6 @@
 - **Test:** `test/finds/moves/direct-setval-in-old-store-is-lost.py`, and `TestSetvalOnAnOldCopyIsRefused` for other forms, roles and phases.
 - **Cost:** Two PL/pgSQL calls for each `setval`, and two changed rows of `pg_proc`. `pg_upgrade` drops them, and `cleave reconcile` or the next move brings them
   back.
-- **What is left:** The protocol's fast-path call plans nothing (N8), as `test/finds/moves/fast-path-setval-in-old-store-is-lost.py` shows. It finds the function in C by its OID, and `do_setval` can be stopped only by bounds that admit no value, which no dump could restore. [The old server of a logical replication](../../experiments/fence/one_postgres_after_a_cut_over.py) loses every such call. `SELECT last_value` from a placeholder gives the end of its range.
+- **The fast path (N8)** plans nothing, and finds the function in C by its OID. Whatever makes it refuse a function also stops the planner's inlining. But drivers send its arguments in binary, so `regclass` has a receive function that makes the same check
+  when there is no query (`test/finds/moves/fast-path-setval-in-old-store-is-lost.py`). That costs a PL/pgSQL call for each binary `regclass`.
+- **What is left:** A hand-written fast-path message with its arguments in text. To wrap the input function too would slow every `regclass` constant, and make its soft errors hard. [The old server of a logical replication](../../experiments/fence/one_postgres_after_a_cut_over.py) loses every such call. `SELECT last_value` from a placeholder gives the end of its range.

@@ -3,5 +3,7 @@
 - **Found by:** a reading of the project's records, by a model.
 - **Showed as:** a read saw a row that the failover lost.
 - **Cause:** the node holds such a backend as it logs its warning, and this session's `log_min_messages` is `error`.
-- **Fix:** none yet, and none was tried beyond [the earlier options](../signals.md). It takes a superuser's setting, a cancel and a failover. One PostgreSQL shows the same read, but a write in another store could outlast it. The way left is a library in each backend.
+- **Fix:** no write in another store [outlives such a read](write-outlives-an-asynchronous-commit-that-it-read.md) any more. The read itself stays, as on one PostgreSQL with a synchronous standby ([`experiments/limits`](../../experiments/limits/one_postgres.py)).
+- **Why no more is possible:** in `SyncRepWaitForLSN`, the backend takes the signal, calls `ereport`, and leaves the queue in shared memory. With the log turned down it needs no system call from then until its commit shows, so nothing outside it can hold it.
+  Nor can the settings be pinned: a superuser's `SET` outranks the command line, fires no trigger, and needs no privilege. Only a library in C in every backend could, and stores are stock PostgreSQL. Any direct client gets the same result by lowering `synchronous_commit`.
 - **Test:** `test/finds/stores/quiet-direct-commit-is-read-then-lost.py`.

@@ -190,6 +190,7 @@ func awaitReaders(ctx context.Context, stores *store.Set, feeds []*Feed, group i
 
 // look takes an old slot off the unread ones, if it is read to its end or never will be.
 // PostgreSQL drops no slot by itself, so one that goes on the same timeline was dropped on purpose. One that began after a failover only has the old name.
+// In an external store that could be any slot which PostgreSQL has not synchronized.
 func (f *Feed) look(ctx context.Context, stores *store.Set, group int, slot string) (behind int64, _ error) {
 	db, err := poolOf(ctx, stores, f.Source)
 	if err == nil && f.Until == nil { // a flip in store format 6 noted none
@@ -198,11 +199,16 @@ func (f *Feed) look(ctx context.Context, stores *store.Set, group int, slot stri
 	if err != nil || f.Until == nil {
 		return 0, err
 	}
+	source, err := stores.Get(f.Source)
+	if err != nil {
+		return 0, err
+	}
 	var gone, spoiled, failedOver, younger bool
 	err = db.QueryRow(ctx, `SELECT coalesce($2::text::pg_lsn - confirmed_flush_lsn, 1), slot_name IS NULL OR cleave.timeline() = $3 AND stats_reset IS NULL, wal_status IS NOT DISTINCT FROM 'lost',
 			cleave.timeline() <> $3, EXISTS (SELECT FROM cleave.slots WHERE name = $1 AND since > $2::pg_lsn)
+				OR $4 AND to_jsonb(pg_replication_slots) -> 'synced' IS DISTINCT FROM 'true'
 		FROM (SELECT) one LEFT JOIN (pg_replication_slots JOIN pg_stat_replication_slots USING (slot_name)) ON slot_name = $1`,
-		slot, f.Until, f.Timeline).Scan(&behind, &gone, &spoiled, &failedOver, &younger)
+		slot, f.Until, f.Timeline, source.External).Scan(&behind, &gone, &spoiled, &failedOver, &younger)
 	switch {
 	case err != nil:
 		return 0, err

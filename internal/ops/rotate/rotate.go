@@ -52,6 +52,14 @@ func (r Rotation) Run(ctx context.Context) error {
 			return fmt.Errorf("the control members take a new secret in turn, so all must run; start or replace %s first", name)
 		}
 	}
+	lock, err := os.OpenFile(r.Cluster.SecretFile+".lock", os.O_CREATE|os.O_RDONLY|unix.O_NOFOLLOW, 0o644) // the file itself is replaced at each step
+	if err != nil {
+		return err
+	}
+	defer lock.Close()
+	if errors.Is(unix.Flock(int(lock.Fd()), unix.LOCK_EX|unix.LOCK_NB), unix.EWOULDBLOCK) {
+		return errors.New("another rotation is running on this machine")
+	}
 	underWay, err := r.awaitMembers(ctx)
 	for ring := r.Cluster.Secrets(); err == nil && (!underWay || len(ring.Accepted()) > 1); ring = r.Cluster.Secrets() {
 		if err = r.step(ctx, ring); err == nil {
