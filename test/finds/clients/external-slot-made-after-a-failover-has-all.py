@@ -3,7 +3,7 @@
 import signal
 import subprocess
 
-from feedkit import logical, poll, until
+from feedkit import logical, poll
 from rig import AS_SERVER, CLEAVE, PG_BIN, answer, connect, plain, verdict
 from stores.helpers import add_external
 
