@@ -23,6 +23,9 @@ const (
 	fetchPatience = 5 * time.Second
 )
 
+// noTimeouts lifts those that are meant for applications.
+const noTimeouts = "PGOPTIONS=-c statement_timeout=0 -c lock_timeout=0 -c idle_session_timeout=0"
+
 // Login returns the options with which pgBackRest can back up a node of this machine.
 func Login(ctx context.Context, c *config.Cluster, name string) (pgbackrest.Options, error) {
 	sc, i, err := node.Find(c, name)
@@ -36,7 +39,7 @@ func Login(ctx context.Context, c *config.Cluster, name string) (pgbackrest.Opti
 		}
 	}
 	_, err = Open(c, c.Archive.Name)
-	return append(postgres.Archiver(c, sc, sc.Nodes[i]), "PGPASSWORD="+password), err
+	return append(postgres.Archiver(c, sc, sc.Nodes[i]), "PGPASSWORD="+password, noTimeouts), err
 }
 
 // A keeper does one node's part for the archive.
