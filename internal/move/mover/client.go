@@ -80,6 +80,8 @@ func (c *Client) wait(ctx context.Context, name string, job Job, done func(Job) 
 		case records := <-tables:
 			if i := slices.IndexFunc(records, func(r control.Record[Job]) bool { return r.Key == name }); i >= 0 {
 				job = records[i].Value
+			} else if _, err := jobTable(c.Control).Get(ctx, name); errors.Is(err, control.ErrNotFound) {
+				return job, fmt.Errorf("the control members have lost the move's record; run `cleave move %s --to %s` again", name, job.To)
 			}
 		case <-ticks.C:
 			if c.show(ctx, name, job) {
