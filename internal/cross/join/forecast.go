@@ -33,6 +33,24 @@ const (
 	tupleCost = 0.01
 )
 
+// Rehearse returns the error that a statement whose values are unknown would get under a cut, where all its tables are fetched.
+func Rehearse(ctx context.Context, r Request) error {
+	r.blind, r.Home = true, Anywhere
+	c, _, err := read(ctx, &r)
+	if err != nil {
+		return err
+	}
+	for _, s := range c.scans {
+		if s.shipped = true; s.systemColumn != "" && !s.live {
+			c.replace(s, c.asParams(new([]slot)))
+		}
+	}
+	for _, g := range c.groupings {
+		c.spellOut(g)
+	}
+	return c.err
+}
+
 // Foresee asks the planners about a statement whose values are unknown, as if its tables were where r.Owner says. Now gives
 // their present stores, and r.Stores gets an EXPLAIN for those with no parameters.
 func Foresee(ctx context.Context, r Request, now func(*catalog.Relation) int) (f Forecast, _ error) {

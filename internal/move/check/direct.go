@@ -68,6 +68,14 @@ func (m *move) sampleDirectClients(ctx context.Context, clients map[string]*dire
 		use := clients[name]
 		use.writes = append(use.writes, m.named(writing)...)
 		statements, _ := m.analyzer.Get(query, m.path) // PostgreSQL cuts long ones short, and then the locks must do
+		for _, table := range m.named(writing) {
+			isChild := slices.ContainsFunc(m.ForeignKeys, func(k *catalog.ForeignKey) bool {
+				return k.Child == table.Root && m.moves(k.Child) != m.moves(k.Parent)
+			})
+			if isChild && !slices.ContainsFunc(statements, func(s analyze.Statement) bool { return slices.Contains(s.Writes, table) }) {
+				use.checked = append(use.checked, table.Root)
+			}
+		}
 		for _, s := range statements {
 			use.reads, use.writes = append(use.reads, s.Reads...), append(use.writes, s.Writes...)
 			if !strings.HasPrefix(name, "pg_dump ") { // which has a guard of its own

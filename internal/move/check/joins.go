@@ -8,11 +8,13 @@ import (
 	"strings"
 	"time"
 
+	"github.com/jackc/pgx/v5/pgconn"
 	pg "github.com/pganalyze/pg_query_go/v6"
 	"google.golang.org/protobuf/proto"
 
 	"cleave/internal/cross/join"
 	"cleave/internal/move/traffic"
+	"cleave/internal/pg/sqlstate"
 	"cleave/internal/pg/wire"
 	"cleave/internal/sql/analyze"
 	"cleave/internal/sql/catalog"
@@ -99,20 +101,40 @@ func (m *move) spansNow(tables []*catalog.Relation) bool {
 }
 
 func (m *move) foresee(ctx context.Context, ask *planners, s analyze.Statement, selectsNumbers bool) (join.Forecast, error) {
-	sql, params, err := withUnknownValues(s, selectsNumbers)
+	request, err := m.request(ask, s, selectsNumbers)
 	if err != nil {
 		return join.Forecast{}, err
+	}
+	return join.Foresee(ctx, request, func(r *catalog.Relation) int { return m.storeNow(r).Index })
+}
+
+// lateRefusal returns why the router would not run a statement, if that shows only in its views or as its fetches are planned.
+func (m *move) lateRefusal(ctx context.Context, ask *planners, s analyze.Statement) string {
+	request, err := m.request(ask, s, false)
+	if err == nil && s.Kind != analyze.Lock && s.Kind != analyze.Truncate && time.Since(ask.began) < estimating {
+		err = join.Rehearse(ctx, request)
+	}
+	if e, ok := errors.AsType[*pgconn.PgError](err); ok && e.Code == sqlstate.Unsupported && e.Routine == "" { // which is cleave's own
+		return e.Message
+	}
+	return ""
+}
+
+func (m *move) request(ask *planners, s analyze.Statement, selectsNumbers bool) (join.Request, error) {
+	sql, params, err := withUnknownValues(s, selectsNumbers)
+	if err != nil {
+		return join.Request{}, err
 	}
 	statements, err := m.analyzer.Get(sql, s.Path)
 	if err != nil {
-		return join.Forecast{}, err
+		return join.Request{}, err
 	}
 	ask.path = s.Path
-	return join.Foresee(ctx, join.Request{
+	return join.Request{
 		Cache: m.analyzer, Statement: statements[0], Stores: ask,
 		Query: (&wire.Query{SQL: sql, Params: make([][]byte, params)}).Extensible(0),
 		Owner: func(r *catalog.Relation) int { return m.storeOf(r).Index },
-	}, func(r *catalog.Relation) int { return m.storeNow(r).Index })
+	}, nil
 }
 
 // withUnknownValues puts parameters in place of the strings that stand for a revived statement's values.

@@ -36,7 +36,7 @@ func (m *move) checkTraffic(ctx context.Context) error {
 		default:
 			f = m.judgeStatement(ctx, ask, s)
 		}
-		if f.Verdict == BlocksFlip {
+		if f.Verdict == BlocksFlip || f.Verdict == BlocksMove {
 			f.Detail += fmt.Sprintf(" It was last seen at %s.", s.Last.Format("2006-01-02 15:04 MST"))
 			f.Action += fmt.Sprintf(" Then run `cleave check --forget-traffic --application %q`.", s.Application)
 		}
@@ -62,7 +62,7 @@ func (f *Finding) count(s traffic.Seen) {
 
 // revive analyses a recorded shape against today's schema. It fails for a shape that needs its values to be read.
 func (s *schema) revive(p traffic.Pattern) (analyze.Statement, bool) {
-	statements, err := s.analyzer.Get(strings.ReplaceAll(p.Shape, "?", "'0'"), p.Path)
+	statements, err := s.analyzer.Get(p.Text(), p.Path)
 	if err != nil || len(statements) != 1 || statements[0].Kind == analyze.Do {
 		return analyze.Statement{}, false
 	}
@@ -91,6 +91,9 @@ func (m *move) judgeStatement(ctx context.Context, ask *planners, seen traffic.S
 	if f, found := m.judgeNumbers(p, statement, tables); found {
 		return f
 	}
+	if f, found := m.judgeAlone(seen, statement); found {
+		return f
+	}
 	if !m.cuts(tables) {
 		return Finding{}
 	}
@@ -98,7 +101,9 @@ func (m *move) judgeStatement(ctx context.Context, ask *planners, seen traffic.S
 	f.headline = analyze.Abridge(p.Shape, longestHeadline)
 	var refusal string
 	if revived {
-		refusal = m.refusal(statement)
+		if refusal = m.refusal(statement); refusal == "" {
+			refusal = m.lateRefusal(ctx, ask, statement)
+		}
 	} else if isDoBlock(p) {
 		refusal = "a DO block runs in one store"
 	}
@@ -109,6 +114,31 @@ func (m *move) judgeStatement(ctx context.Context, ask *planners, seen traffic.S
 	f.Verdict, f.Action = BlocksFlip, "Split it into a statement for each store, in one transaction, or put its tables in one group."
 	f.Detail, f.refused = f.Detail+" It would be refused: "+refusal+".", true
 	return f
+}
+
+// judgeAlone finds the statements that would be refused although they name no tables of two stores.
+func (m *move) judgeAlone(seen traffic.Seen, s analyze.Statement) (Finding, bool) {
+	f := Finding{Verdict: BlocksFlip, Kind: "statement", Subject: seen.Shape, headline: analyze.Abridge(seen.Shape, longestHeadline), refused: true}
+	switch {
+	case seen.Commits && slices.ContainsFunc(m.named(seen.Writes), m.hasCrossingKey):
+		f.Verdict, f.Detail = BlocksMove, "It commits, and writes a table whose foreign key would cross stores. From the start of the move that fails."
+		f.Action = "Take the COMMIT out, and commit from the client."
+	case s.Plan != nil && s.Kind == analyze.Truncate && m.truncatesCopy(s.Writes):
+		f.Detail = "It truncates a parent with its moving child, which is refused while the parent's store keeps a copy of that child."
+		f.Action = "Use DELETE, or flip with --force and finish the move before it next runs."
+	case s.Plan == nil || m.target.Index == 0 || seen.Count < habitual:
+	case s.SequenceList:
+		f.Detail, f.Action = "It reads the values of all sequences, which is refused once the database is split.", "Select last_value from each sequence itself."
+	case s.State.HiddenFact != "" && s.State.HiddenFact != analyze.Populated:
+		f.Detail, f.Action = "It gets sizes or statistics through a view or function, which is refused once the database is split.", "Send that query itself."
+	}
+	return f, f.Detail != ""
+}
+
+func (m *move) truncatesCopy(tables []*catalog.Relation) bool {
+	return slices.ContainsFunc(m.ForeignKeys, func(k *catalog.ForeignKey) bool {
+		return slices.Contains(tables, k.Parent) && m.moves(k.Child) && !m.moves(k.Parent) && (m.storeOf(k.Parent) == m.source || m.storeOf(k.Parent) == m.target)
+	})
 }
 
 // needsMissingTableInCode says whether it is a function, and not the statement itself, that names a table which is not there.
@@ -146,10 +176,14 @@ func (m *move) judgeTransaction(p traffic.Pattern) Finding {
 	if p.Temporary {
 		unprepared = append(unprepared, firstStore)
 	}
-	if !m.cuts(tables) && !m.cuts(unprepared) {
+	written := m.named(p.Writes)
+	if p.AsksID && len(unprepared) > 0 {
+		written = append(written, firstStore)
+	}
+	if !m.cuts(tables) && !m.cuts(unprepared) && !m.cuts(written) {
 		return Finding{}
 	}
-	writers := m.storesOf(m.named(p.Writes))
+	writers := m.storesOf(written)
 	mustDecide := m.storesOf(unprepared)
 	for _, s := range writers {
 		if g := s.Last(); g != nil && !g.State.CanPrepare && !slices.Contains(mustDecide, s) {

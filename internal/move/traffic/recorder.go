@@ -5,6 +5,7 @@ import (
 	"context"
 	"hash/maphash"
 	"log/slog"
+	"regexp"
 	"slices"
 	"strings"
 	"sync"
@@ -20,7 +21,8 @@ const (
 	maxPatterns   = 10_000  // in a router, in one period
 	maxStored     = 100_000 // in the store
 	maxShape      = 8 << 10 // characters; a longer statement is recorded abridged, with its tables
-	maxPerTick    = 100     // patterns whose counts are saved although they are neither new nor quiet
+	maxSpecimen   = 64 << 10
+	maxPerTick    = 100 // patterns whose counts are saved although they are neither new nor quiet
 	tickEvery     = time.Second
 	ticksInPeriod = 30
 	heldMemory    = 1000 // uses that the stored time on a row stands for when new ones are averaged in
@@ -60,6 +62,7 @@ type counter struct {
 type Transaction struct {
 	uses      []use
 	temporary bool
+	asksID    bool
 	hot       hotUse
 }
 
@@ -77,7 +80,8 @@ func NewRecorder() *Recorder {
 
 // Statement counts a statement that has run, unless it could run in any store. Temporary names the session's temporary
 // relations. It says whether this is the first of its shape for a while.
-func (r *Recorder) Statement(tx *Transaction, application string, plan *analyze.Plan, temporary []string) (first bool) {
+func (r *Recorder) Statement(tx *Transaction, application string, s analyze.Statement, temporary []string) (first bool) {
+	plan := s.Plan
 	usesTemporary := slices.ContainsFunc(plan.Missing, func(name string) bool { return slices.Contains(temporary, name) })
 	var only *catalog.Relation
 	several := false
@@ -90,11 +94,12 @@ func (r *Recorder) Statement(tx *Transaction, application string, plan *analyze.
 		}
 	}
 	tx.temporary = tx.temporary || plan.Temp || usesTemporary
-	if several || only != nil && (plan.Advisory || plan.Temp || plan.Unknown || plan.State.Unlike(false) != "" || plan.State.RowVersion) {
+	tx.asksID = tx.asksID || plan.State.FirstOnly != ""
+	if several || plan.SequenceList || plan.State.HiddenFact != "" || only != nil && (plan.Commits || plan.Advisory || plan.Temp || plan.Unknown || plan.State.Unlike(false) != "" || plan.State.RowVersion) {
 		r.count(key{application: application, plan: plan, temporary: usesTemporary}, func() Pattern {
 			first = true
 			return Pattern{
-				Shape: shapeOf(plan), Path: plan.Path,
+				Shape: shapeOf(plan), Specimen: specimenOf(s), Path: plan.Path, Commits: plan.Commits,
 				Reads: names(plan.Reads), Writes: names(slices.Concat(plan.Writes, plan.Locks)),
 				Permanent: plan.Unknown && !usesTemporary,
 			}
@@ -107,12 +112,31 @@ func shapeOf(plan *analyze.Plan) string {
 	return strings.ToValidUTF8(analyze.Abridge(plan.Shape, maxShape), "?")
 }
 
+// longList matches all but the first of many values or rows.
+var longList = regexp.MustCompile(`(, ?(1|1\.0|'0'|\$\d+|\([^()]*\))(::\w+)?){20,}`)
+
+func specimenOf(s analyze.Statement) string {
+	_, err := analyze.Statement{SQL: Pattern{Shape: s.Shape}.Text()}.Tree()
+	if s.Kind == analyze.Do || err == nil && len(s.Shape) <= maxShape && len(s.Sequences) == 0 {
+		return ""
+	}
+	if text := longList.ReplaceAllString(s.Specimen(), ""); len(text) <= maxSpecimen {
+		return strings.ToValidUTF8(text, "x")
+	}
+	return ""
+}
+
+// RolledBack counts a SERIALIZABLE transaction, which a split can refuse although it commits nothing.
+func (r *Recorder) RolledBack(tx *Transaction, application string) {
+	r.Committed(&Transaction{uses: tx.uses, temporary: tx.temporary}, application, true, 0)
+}
+
 // Committed counts a transaction, unless it only read one table. Held is how long the queue gave it hot rows.
 func (r *Recorder) Committed(tx *Transaction, application string, serializable bool, held time.Duration) {
 	if !slices.ContainsFunc(tx.uses, func(u use) bool { return u.writes || u.table != tx.uses[0].table || tx.temporary && u.notifies }) {
 		return
 	}
-	digest := maphash.Comparable(r.seed, [...]bool{serializable, tx.temporary})
+	digest := maphash.Comparable(r.seed, [...]bool{serializable, tx.temporary, tx.asksID})
 	for _, u := range tx.uses {
 		digest += maphash.Comparable(r.seed, u)
 	}
@@ -123,7 +147,7 @@ func (r *Recorder) Committed(tx *Transaction, application string, serializable b
 			Reads:        tx.tables(func(u use) bool { return !u.writes }),
 			Writes:       tx.tables(func(u use) bool { return u.writes }),
 			Notifying:    tx.tables(func(u use) bool { return u.notifies }),
-			Serializable: serializable, Temporary: tx.temporary,
+			Serializable: serializable, Temporary: tx.temporary, AsksID: tx.asksID,
 		}
 	})
 }

@@ -4,7 +4,9 @@
 package traffic
 
 import (
+	"cmp"
 	"context"
+	"strings"
 	"time"
 
 	"github.com/jackc/pgx/v5"
@@ -18,8 +20,9 @@ const Keep = 8 * 24 * time.Hour
 // Pattern is a shape of statement or of transaction, from one application.
 type Pattern struct {
 	Application string   `json:"application"`
-	Shape       string   `json:"shape,omitempty"` // empty for a transaction
-	Path        []string `json:"path,omitempty"`  // the statement's search_path
+	Shape       string   `json:"shape,omitempty"`    // empty for a transaction
+	Specimen    string   `json:"specimen,omitempty"` // if the shape does not give the statement back
+	Path        []string `json:"path,omitempty"`     // the statement's search_path
 	Reads       []string `json:"reads,omitempty"`
 	Writes      []string `json:"writes,omitempty"`    // and tables that it locks
 	Notifying   []string `json:"notifying,omitempty"` // those of them used by statements that also send NOTIFY
@@ -27,10 +30,15 @@ type Pattern struct {
 	Serializable bool `json:"serializable,omitempty"`
 	Temporary    bool `json:"temporary,omitempty"` // the transaction uses temporary objects
 	Permanent    bool `json:"permanent,omitempty"` // the statement names tables that the catalog lacked, and no temporary one
+	Commits      bool `json:"commits,omitempty"`   // the statement may end its transaction
+	AsksID       bool `json:"asks_id,omitempty"`   // the transaction takes its id, or some such number, from the first store
 	Dropped      bool `json:"dropped,omitempty"`   // stands for all that a full router could not record
 
 	Hot *Hot `json:"hot,omitempty"` // with Shape, and with the Writes of its transaction
 }
+
+// Text is a statement like those that were seen.
+func (p Pattern) Text() string { return cmp.Or(p.Specimen, strings.ReplaceAll(p.Shape, "?", "'0'")) }
 
 // Seen is a pattern with its count over all routers.
 type Seen struct {

@@ -140,7 +140,7 @@ func (s *Session) NoRows(r *Request) {
 
 // RecordStatement tells `cleave check` of a statement that has succeeded, and of what kept it from being deferred.
 func (s *Session) RecordStatement(r *Request, obstacle string) {
-	if s.Traffic.Statement(&s.Tx.Uses, s.Application(), r.Plan, s.pins.temporary) {
+	if s.Traffic.Statement(&s.Tx.Uses, s.Application(), r.Statement, s.pins.temporary) {
 		s.Samples.Add(r.Plan, trial.Sample{Application: s.Application(), Query: r.Query, Login: s.Login, Role: s.Env.Role, Settings: s.Settings})
 	}
 	if !r.Alone && s.Tx.IsLate() {
@@ -187,6 +187,9 @@ func (s *Session) Init(r *Shared, lender txn.Session, sink wire.Sink) {
 
 // ForgetTransaction is the last step of every transaction.
 func (s *Session) ForgetTransaction(committed bool) {
+	if !committed && s.Tx.Isolation == txn.Serializable {
+		s.Traffic.RolledBack(&s.Tx.Uses, s.Application())
+	}
 	tx := &s.Tx
 	maps.DeleteFunc(s.Cursors, func(_ string, c Cursor) bool { return !c.Held || !committed && c.Declared.Equal(tx.Started) })
 	tx.Forget()

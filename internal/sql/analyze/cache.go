@@ -210,18 +210,18 @@ func shapeOf(sql string, kept []int) string {
 			}
 		}
 	}
-	return withoutUnusualConstants(strings.ReplaceAll(string(shape), timeWordMark, ""))
+	return withoutUnusualConstants(strings.ReplaceAll(string(shape), timeWordMark, ""), "?")
 }
 
 // withoutUnusualConstants hides those such as N'text', X'1F' and 1_000, which a plan's key keeps.
-func withoutUnusualConstants(shape string) string {
+func withoutUnusualConstants(shape, mark string) string {
 	var hidden []byte
 	copied := 0
 	for t := next(shape, 0); t.kind != endToken; t = next(shape, t.end) {
 		text := shape[t.start:t.end]
 		isNumber := isDigit(text[0]) || text[0] == '.' && isDigit(at(text, 1))
 		if t.kind == otherToken && (isNumber || at(text, 1) == '\'' && text[0] != '"' || strings.HasPrefix(strings.ToLower(text), "u&'")) {
-			hidden, copied = append(append(hidden, shape[copied:t.start]...), '?'), t.end
+			hidden, copied = append(append(hidden, shape[copied:t.start]...), mark...), t.end
 		}
 	}
 	return string(hidden) + shape[copied:]

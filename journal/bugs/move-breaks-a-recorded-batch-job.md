@@ -1,0 +1,8 @@
+# Move breaks a recorded batch job
+
+- **Found by:** An outside test of the operator's tools, run by a model.
+- **How it showed:** A `DO` block that commits got `2D000` from the start of a move.
+- **Cause:** A statement on one table was not recorded.
+- **Fix:** One that may commit is, and blocks a move that cuts its table's key.
+- **Test:** `operator/move-breaks-a-recorded-batch-job.py`
+- **Cost:** None.
