@@ -7,3 +7,4 @@
 - **Not chosen:** to wait only while a store has direct clients, since one can come and commit between two looks. To carry the wait over to the session's next transaction, since on one PostgreSQL a failover can come between the two as well.
 - **Test:** `test/finds/stores/write-outlives-an-asynchronous-commit-that-it-read.py`, and `write-outlives-what-any-kind-of-read-saw.py`.
 - **Cost:** such a commit waits for up to two renewals, which all sessions share, and so a busy router renews without a pause. It gets `40001` if that primary is lost between the read and the next renewal.
+  The shop's sale at 1,000 orders/s showed no difference: in three runs each, a median of 24-27 ms before and 25-27 after, and a p99 of 46-71 and 48-62.
