@@ -1,5 +1,4 @@
 #!/usr/bin/python3
-# Expected to fail, by a race.
 # Judges time.
 """At the cold start of a small sale whose checkout reads a price after its updates, orders wait for many seconds. K39.
 

@@ -1,5 +1,4 @@
 #!/usr/bin/python3
-# Expected to fail, by a race.
 # Judges time.
 """In a warm sale whose checkout reads a price after its updates, a restock that locks three hot rows waits for seconds, and the sale with it.
 
