@@ -76,7 +76,7 @@ func (p *Participant) notePrimary() {
 // A voter's own commit sees to that.
 func (tx *Tx) KeepReads(voters []*Participant) error {
 	for _, p := range tx.participants {
-		if p.obscure && p.begun { // a cursor's functions read as its rows are fetched
+		if (p.obscure || p.rereads) && p.begun { // a cursor's functions read as its rows are fetched
 			tx.NoteRead(p.Store)
 		}
 	}

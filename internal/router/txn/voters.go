@@ -34,6 +34,7 @@ type Effects struct {
 	declared bool     // it has run DECLARE ... WITH HOLD
 	queried  bool     // it has run a query of the client's
 	obscure  bool     // whose plan does not show all that it runs
+	rereads  bool     // or has functions that take snapshots of their own
 	holds    bool     // its commit runs a cursor WITH HOLD
 	consults []string // the tables that its deferred checks and triggers may read, or store.AllTables
 }
@@ -78,6 +79,7 @@ func (tx *Tx) NoteUse(p *Participant, plan *analyze.Plan) {
 		p.noteUnseenWrite()
 	}
 	p.queried, p.obscure = p.queried || TakesSnapshot(plan.Kind), p.obscure || obscure || plan.State.WritesInCast
+	p.rereads = p.rereads || len(plan.Rereads) > 0
 	p.Writer = p.Writer || plan.MayWrite || plan.Notifies
 	p.Drew = p.Drew || len(plan.Sequences) > 0 || plan.State.Nextval || plan.State.SetsSequences
 	p.Locker = p.Locker || len(plan.Locks) > 0 || plan.Advisory && !plan.SessionLock
