@@ -64,15 +64,30 @@ type transaction struct {
 	statements []string
 }
 
+var (
+	protocols      = []string{"literals", "unnamed", "prepared", "binary"}
+	clerksSettings = []string{"SET search_path = public, @code", "SET timezone = 'America/New_York'"}
+)
+
+func oneOf[T any](random *rand.Rand, choices ...T) T { return choices[random.IntN(len(choices))] }
+
+// mix returns the first quirk, which is none, and three others.
+func mix(random *rand.Rand, quirks []quirk) []quirk {
+	chosen := []quirk{quirks[0]}
+	for _, i := range random.Perm(len(quirks) - 1)[:3] {
+		chosen = append(chosen, quirks[1+i])
+	}
+	return chosen
+}
+
 func newDesign(name string, random *rand.Rand, mixes int, quirks ...quirk) design {
 	d := design{checkout: &checkout{name: name}, quirk: quirk{name: name, schema: []string{plainTables}, reset: []string{plainRows}}}
 	for _, q := range quirks {
 		d.quirk = quirk{d.quirk.name + ", " + q.name, append(d.quirk.schema, q.schema...), append(d.reset, q.reset...), append(d.deeds, q.deeds...)}
 	}
-	pick := func(choices ...string) string { return choices[random.IntN(len(choices))] }
 	add := func(deeds ...string) {
 		text := strings.ReplaceAll(strings.Join(deeds, " ;; "), "TAKE", "UPDATE @stock SET n = n - 1 WHERE id = {1}")
-		d.transactions = append(d.transactions, transaction{pick("literals", "unnamed", "prepared", "binary"), strings.Split(text, " ;; ")})
+		d.transactions = append(d.transactions, transaction{oneOf(random, protocols...), strings.Split(text, " ;; ")})
 	}
 	for _, deed := range d.deeds {
 		if !strings.Contains(deed, "TAKE") {
@@ -82,19 +97,33 @@ func newDesign(name string, random *rand.Rand, mixes int, quirks ...quirk) desig
 		add("BEGIN", deed, "COMMIT")
 	}
 	for range mixes {
-		deeds := []string{"TAKE", pick(d.deeds...), pick(d.deeds...)}
+		deeds := []string{"TAKE", oneOf(random, d.deeds...), oneOf(random, d.deeds...)}
 		random.Shuffle(len(deeds), func(i, j int) { deeds[i], deeds[j] = deeds[j], deeds[i] })
-		add("BEGIN", strings.Join(deeds, " ;; "), pick("COMMIT", "COMMIT", "ROLLBACK"))
+		add("BEGIN", strings.Join(deeds, " ;; "), oneOf(random, "COMMIT", "COMMIT", "ROLLBACK"))
 	}
 	return d
 }
 
 func (d design) hasFeed() bool { return strings.Contains(d.quirk.name, "publication") }
 
-var tableName = regexp.MustCompile(`CREATE TABLE (@\w+) \(`)
+var (
+	tableName    = regexp.MustCompile(`CREATE TABLE (@\w+) \(`)
+	relationName = regexp.MustCompile(`(?:TABLE|VIEW) (@\w+) \(`)
+)
 
-func (d design) tables() (names []string) {
-	for _, m := range tableName.FindAllStringSubmatch(strings.Join(d.quirk.schema, ";"), -1) {
+func (d design) tables() []string    { return d.named(tableName) }
+func (d design) relations() []string { return d.named(relationName) }
+
+func grants(relations []string) string {
+	return "GRANT ALL ON " + strings.Join(relations, ", ") + " TO clerks; GRANT ALL ON ALL SEQUENCES IN SCHEMA public TO clerks"
+}
+
+func rowsOf(table string) string {
+	return "SELECT replace(t::text, '1999-', '1999 ') FROM " + table + ` t ORDER BY t::text COLLATE "C"`
+}
+
+func (d design) named(by *regexp.Regexp) (names []string) {
+	for _, m := range by.FindAllStringSubmatch(strings.Join(d.quirk.schema, ";"), -1) {
 		names = append(names, d.own(m[1]))
 	}
 	return names
@@ -144,8 +173,8 @@ func (d design) play(t *testing.T, dsn, store string, beforeEach func()) (played
 		for _, sql := range next.statements {
 			a.statements = append(a.statements, client.perform(d.own(sql))...)
 		}
-		for _, table := range d.tables() {
-			a.statements = append(a.statements, must(admin, "SELECT replace(t::text, '1999-', '1999 ') FROM "+table+` t ORDER BY t::text COLLATE "C"`))
+		for _, table := range d.relations() {
+			a.statements = append(a.statements, must(admin, rowsOf(table)))
 		}
 		a.statements, played = append(a.statements, events()...), append(played, a)
 	}
@@ -158,7 +187,7 @@ func (d design) try(t *testing.T, cluster *clustertest.Cluster, plain string) {
 		return cluster.Metric("router-1", d.own(`cleave_hot_deferred_total\{table="public.@stock"\}`))
 	}
 	for _, dsn := range []string{plain, cluster.DSN(0)} {
-		d.execute(t, dsn, append(d.quirk.schema, "GRANT ALL ON "+strings.Join(d.tables(), ", ")+" TO clerks; GRANT ALL ON ALL SEQUENCES IN SCHEMA public TO clerks")...)
+		d.execute(t, dsn, append(d.quirk.schema, grants(d.relations()))...)
 		defer d.execute(t, dsn, "DROP SCHEMA @code CASCADE", "DROP PUBLICATION IF EXISTS @feed") // an operator would keep all later triggers out of batches
 	}
 	if d.split {
@@ -194,11 +223,8 @@ func TestSchemasGetOnePostgreSQLsAnswers(t *testing.T) {
 		designs = append(designs, newDesign(fmt.Sprint("only", i), rand.New(rand.NewPCG(*firstSeed, uint64(i))), 1, q))
 	}
 	for seed := *firstSeed; seed < *firstSeed+*seeds; seed++ {
-		random, chosen := rand.New(rand.NewPCG(seed, 0)), []quirk{quirks[0]}
-		for _, i := range random.Perm(len(quirks) - 1)[:3] {
-			chosen = append(chosen, quirks[1+i])
-		}
-		d := newDesign(fmt.Sprint("seed", seed), random, 15, chosen...)
+		random := rand.New(rand.NewPCG(seed, 0))
+		d := newDesign(fmt.Sprint("seed", seed), random, 15, mix(random, quirks)...)
 		d.split = seed%2 == 0 && !d.hasFeed()
 		designs = append(designs, d)
 	}
