@@ -7,3 +7,4 @@
 - **Left.** By reading, in those rounds a deferrable key can still be checked at another time, which matters only if the trigger breaks it and mends it.
 - **Test.** `test/finds/sql/deferred-trigger-fires-early-after-hidden-timing.py`.
 - **Cost.** Two more scans of `pg_constraint` where deferred triggers are fired early with no round.
+- **What the fix broke.** After `RESET ALL` it took a round for missing, and refused the commit, as an outside test showed (`reset-all-makes-the-commit-refuse-deferred-triggers.py`). It now goes by whether one has begun.

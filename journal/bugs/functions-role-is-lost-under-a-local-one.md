@@ -7,3 +7,4 @@
 - **Also found.** A function's `RESET` lost to an earlier change in another store, since the query after the commit did not ask for it.
 - **Test.** `functions-role-is-lost-under-a-local-one.py` and the random `settings-last-as-on-one-postgresql.py`, in `test/finds/sql`.
 - **Cost.** None.
+- **What the fix broke.** A `true` inside `set_config`'s value was taken for its last argument, as an outside test showed (`nested-true-makes-a-lasting-setting-look-local.py`). Parentheses are now counted.

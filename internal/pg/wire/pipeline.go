@@ -63,6 +63,7 @@ type step struct {
 	promise     *Promise
 	origins     []Origin
 	into        *Result // takes the rows and the tag of a silent step
+	then        func()  // follows that
 }
 
 func (c *Conn) queue(kind stepKind, q *Query, p Portal) {
@@ -115,6 +116,12 @@ func (c *Conn) QueueInto(q *Query, answer *Result) {
 	*answer = Result{}
 	c.QueueSilent(q)
 	c.steps[len(c.steps)-1].into = answer
+}
+
+// QueueReport follows QueueSilent. It has then called as soon as that query has succeeded, and not only with the pipeline's other replies.
+func (c *Conn) QueueReport(then func()) {
+	c.steps[len(c.steps)-1].then = then
+	c.out.Message('H', nil)
 }
 
 // QueueRelay adds a query whose rows go to the sink.

@@ -17,6 +17,7 @@ type Query struct {
 	ParamFormats  []int16
 	ResultFormats []int16
 	Own           bool // its parameters and results are cleave's own text, so UTF-8 whatever the connection's encoding
+	Shielded      bool // no cancel request may overtake it
 	Once          bool // not worth keeping prepared
 	Promise       *Promise
 	Origins       []Origin // of its first columns, for a description that is relayed

@@ -168,6 +168,9 @@ func (r *reception) complete(kind byte, body []byte) error {
 			r.results = append(r.results, r.current)
 		}
 	case silent:
+		if then := r.todo[0].then; then != nil {
+			then()
+		}
 		if answer := r.todo[0].into; answer != nil {
 			answer.Rows, answer.Tag = r.current.Rows, string(bytes.TrimSuffix(body, []byte{0}))
 		}

@@ -26,7 +26,7 @@ import (
 //
 // Any other store is given it: a statement takes it as a parameter, and stored code through cleave.set_time. That misses a keyword
 // such as CURRENT_TIMESTAMP in the first store's definitions, which stay as clients wrote them. A transaction that runs such code
-// must take its time from that store. The router foresees that by habit.
+// must take its time from that store. See now_reserve.go. In a crowd the router goes by habit.
 
 const (
 	// clockSlack is how long after BEGIN a store's time still counts as BEGIN's.
@@ -277,6 +277,9 @@ func (c *Clock) bringTime(r *state.Request, t *analyze.Time) error {
 	if t.Dynamic() && c.Tx.View.Analyzer.OwnClockOn(func(table *catalog.Relation) bool { return c.Tx.View.Place(table.Group).Store == home }) {
 		t.Note(catalog.OwnClock)
 	}
+	if err := c.useReserved(home); err != nil {
+		return err
+	}
 	if err := c.takeOwnTime(r, t, home); err != nil {
 		return err
 	}
@@ -341,14 +344,29 @@ func (c *Clock) chooseClock(r *state.Request) error {
 	}
 	// A flip could take the statement to another store, whose time it would then read.
 	moving := c.Tx.View.AnyMoving() && slices.ContainsFunc(slices.Concat(r.Reads, r.Writes), func(rel *catalog.Relation) bool { return c.Tx.View.Place(rel.Group).Peer != "" })
-	if left := c.habit.left.Load(); (moving || len(c.Tx.View.Owners) > 1) && tx.Isolation != txn.Serializable && (left > firstGuesses || left > 0 && !c.late) {
+	left, at := c.habit.left.Load(), c.habit.ownTime.Load()
+	likely := (moving || len(c.Tx.View.Owners) > 1) && (left > firstGuesses || left > 0 && !c.late)
+	if likely {
 		c.habit.left.Add(-1)
-		if at := c.habit.ownTime.Load(); at.Last().Valid() && !c.missed(at) && (moving || !c.RunsOnlyAt(r.Plan, at) || r.Opaque && at.Index != 0) {
-			c.from = tx.Participant(at)
-			err := c.readClock()
-			c.unused = true
-			return err
+	} else {
+		at = c.Stores.First()
+	}
+	switch {
+	case !likely && (c.late || r.Alone || !c.mightNeedFirst()):
+	case tx.Isolation == txn.Serializable || !at.Last().Valid() || c.missed(at) || !moving && c.RunsOnlyAt(r.Plan, at) && (!r.Opaque || at.Index == 0):
+	case !r.Alone && c.mayReserve(at) && tx.Participant(at).Conn() == nil:
+		if c.reserve(at, NowQuery); c.from != nil {
+			return nil
 		}
+		if !likely || !at.Last().Valid() {
+			break
+		}
+		fallthrough
+	case likely || tx.BegunAt(at) || tx.Isolation == txn.RepeatableRead: // which begins in every store
+		c.from = tx.Participant(at)
+		err := c.readClock()
+		c.unused = true
+		return err
 	}
 	if c.late {
 		c.now = binaryTime(tx.Started)
@@ -482,6 +500,9 @@ func (c *Clock) fillsElsewhere(r *state.Request) bool {
 
 // ReadIn notes that a store reads its own time, or has.
 func (c *Clock) ReadIn(at *store.Store) error {
+	if err := c.useReserved(at); err != nil {
+		return err
+	}
 	p := c.Tx.Participant(at)
 	if c.read && c.from != p && c.own {
 		e := sqlstate.Errorf(sqlstate.Unsupported, "the transaction would see one now() in store %s and another in store %s", c.from.Store.Name, at.Name)
@@ -518,7 +539,9 @@ func binaryTime(t time.Time) []byte {
 var NowQuery = wire.Query{SQL: `SELECT CURRENT_TIMESTAMP`, ResultFormats: []int16{pgtype.BinaryFormatCode}}
 
 func (c *Clock) readClock() error {
-	c.unused = false
+	if c.unused = false; c.now == nil && c.from != nil && c.from.Reserved() && c.mayReserve(c.from.Store) {
+		c.readReserved()
+	}
 	switch from := c.from; {
 	case c.now != nil:
 	case from == nil:

@@ -29,7 +29,10 @@ func (c *Clock) AwaitFirstQuery(clientSpeaks func(within time.Duration) bool) {
 			return
 		}
 		unlikely := !c.mayNeedOwnTime() || !c.usedFirst && c.deferral.Crowded() // or too many would guess at once
-		if len(tx.Participants()) == 0 && (c.lateFor != nil || !c.avoidedFirst && (!unlikely || pauses())) {
+		if first := c.Stores.First(); c.lateFor == nil && c.Pinned[first] == nil && tx.Isolation != txn.Serializable && c.mightNeedFirst() {
+			c.reserve(first)
+			c.ahead = c.from != nil
+		} else if len(tx.Participants()) == 0 && (c.lateFor != nil || !c.avoidedFirst && (!unlikely || pauses())) {
 			c.from = c.beginAhead(cmp.Or(c.lateFor, c.Stores.First()), false)
 			c.ahead = c.from != nil
 		}

@@ -92,7 +92,7 @@ func (d *Deferral) runDeferredAt(p *txn.Participant, items []*deferred) error {
 			return errOtherwise("An update was answered with " + item.tag + ", and its result was " + result.Tag + ".")
 		}
 	}
-	if err != nil && len(results) < len(items) && d.retract(items[len(results)]) && !items[len(results)].skips() {
+	if err != nil && len(results) < len(items) && d.retract(items[len(results)]) && items[len(results)].mayFailWith(err) {
 		return err
 	} else if err != nil {
 		return answeredEarly(err)
@@ -103,8 +103,11 @@ func (d *Deferral) runDeferredAt(p *txn.Participant, items []*deferred) error {
 	return nil
 }
 
-// skips says whether a duplicate is no error of the statement's own. Its answer has counted the row, so it runs without ON CONFLICT.
-func (item *deferred) skips() bool { return !item.isUpdate() && item.script.insertion.Skips }
+// mayFailWith is false for an error that may come of insertQuery alone. That names every column, and has no ON CONFLICT, as the answer has counted the row.
+func (item *deferred) mayFailWith(err error) bool {
+	code := sqlstate.Of(err)
+	return item.isUpdate() || !item.script.insertion.Skips && (!strings.HasPrefix(code, "42") || code == sqlstate.InsufficientPrivilege)
+}
 
 // queriesFor returns a query for each statement, and then their checks. It notes that the participant is to run them.
 func (d *Deferral) queriesFor(p *txn.Participant, items []*deferred) ([]wire.Query, error) {

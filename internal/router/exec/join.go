@@ -76,7 +76,7 @@ func (x *Executor) runAcross(homes []*store.Store, r *state.Request) (string, er
 	}
 	x.Tx.Revealed(nil)
 	for _, p := range a.participants {
-		if !p.Begun() && !r.Alone && err == nil {
+		if !p.Begun() && !p.Reserved() && !r.Alone && err == nil {
 			x.Tx.Release(p)
 		}
 	}

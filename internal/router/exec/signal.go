@@ -28,6 +28,8 @@ const (
 	sleepAfter = 10 * time.Millisecond  // for a wait of the router's own
 
 	signalNote = "CL020" // see cleave.signal
+
+	noForwarderSQL = `SELECT pg_catalog.pg_try_advisory_xact_lock(1668050463, $1)`
 )
 
 // sleeper is the sink of cleave.await_signal, and is closed once that is ready.
@@ -50,13 +52,15 @@ func (x *Executor) hearingForwarded(conn *pool.Conn, work func() (string, error)
 	first := x.Stores.First()
 	x.GiveBodyIn(first, conn.Primary, `SELECT cleave.forward_cancels()`)
 	ear, err := x.Pools.Get(x.Tx.Context(), first, x.Login, x.Settings, pool.Joining)
-	if err != nil {
-		return "", err
+	if err != nil { // as under a CONNECTION LIMIT; only a cancel between two fetches is then lost
+		return work()
 	}
 	ear.Pin() // so that the work cannot wait for its place in the pool
 	defer ear.Release()
-	defer ear.Unpin()
 	tag, err := x.whileAsleep(ear, wire.Text(`SELECT cleave.await_signal_for($1)`, fmt.Sprint(conn.PID)), work)
+	if quiet, lost := ear.Exec(x.Life, wire.Text(noForwarderSQL, fmt.Sprint(conn.PID))); lost == nil && state.IsTrue(quiet[0].Rows[0][0]) {
+		ear.Unpin() // or a cancel may still be on its way, and it is closed
+	}
 	x.Tx.Claim(conn)
 	return tag, cmp.Or(x.Probe(conn), err)
 }

@@ -54,7 +54,10 @@ func (x *Executor) mayHaveLost(u unchecked) bool {
 	if err != nil {
 		return true
 	}
-	lasting := analyze.SessionLock
+	var lasting analyze.Traits
+	if !u.at.LocksKnown {
+		lasting = analyze.SessionLock
+	}
 	if !u.failed {
 		lasting |= analyze.SessionState | analyze.Settings | analyze.Temp
 	}

@@ -31,12 +31,16 @@ func (b borrower) Borrow(at *store.Store, claim pool.Claim) (conn *pool.Conn, er
 func (b borrower) Pinned(at *store.Store) bool { return b.s.Pinned[at] != nil }
 
 func (b borrower) CatchUp(p *txn.Participant) {
+	var missed []wire.Query
 	for _, l := range b.s.Tx.Log {
 		if l.Query.SQL != "" {
-			p.Conn().QueueSilent(&l.Query)
+			missed = append(missed, l.Query)
 		}
 	}
+	b.s.Tx.QueueOwed(p, missed)
 }
+
+func (b borrower) KeepsLocks(p *txn.Participant) bool { return b.s.PinUnforeseenLocks(p) }
 
 func (b borrower) Opened(p *txn.Participant) {
 	s := b.s

@@ -13,7 +13,9 @@ import (
 	"cleave/internal/pg/sqlstate"
 	"cleave/internal/pg/wire"
 	"cleave/internal/router/state"
+	"cleave/internal/router/txn"
 	"cleave/internal/sql/analyze"
+	"cleave/internal/store/pool"
 )
 
 // PREPARE makes the same kind of statement as the protocol's Parse, so no store's connection keeps anything of it.
@@ -29,7 +31,10 @@ func (s *session) prepare(r *state.Request) (string, error) {
 	if !r.Unknown && !p.Begun() && !s.Tx.KeepsSnapshot() {
 		p = s.Tx.Participant(s.Tracker.AnyStore())
 	}
-	results, err := s.Tx.Exec(p, r.Plain(),
+	if err := s.plan(st); err != nil {
+		return "", err
+	}
+	p, results, err := s.execOrConsult(s.withOtherOwners(p, st), r.Plain(),
 		wire.Text(`SELECT t::oid, pg_catalog.format_type(t, -1) FROM pg_catalog.pg_prepared_statements,
 			pg_catalog.unnest(parameter_types) t WHERE name = $1`, r.Name),
 		wire.Query{SQL: "DEALLOCATE " + name, Once: true})
@@ -49,14 +54,26 @@ func (s *session) prepare(r *state.Request) (string, error) {
 		oid, _ := strconv.ParseUint(string(row[0]), 10, 32)
 		st.oids, st.types = append(st.oids, known.ToFirst(uint32(oid))), append(st.types, string(row[1]))
 	}
-	if err := s.plan(st); err != nil {
-		return "", err
-	}
 	if err := s.describeStatement(st); err != nil {
 		return "", err
 	}
 	s.keep(st, r.SQL)
 	return "PREPARE", nil
+}
+
+// execOrConsult returns the participant that has answered. The locks of placeholders must not last; see txn.Tx.Consult.
+func (s *session) execOrConsult(all []*txn.Participant, queries ...wire.Query) (p *txn.Participant, results []wire.Result, err error) {
+	if p = all[0]; len(all) == 1 {
+		results, err = s.Tx.Exec(p, queries...)
+		return p, results, err
+	}
+	results, err = s.Tx.Consult(all, func(conn *pool.Conn) {
+		p = all[slices.IndexFunc(all, func(p *txn.Participant) bool { return p.Conn() == conn })]
+		for i := range queries {
+			conn.Queue(&queries[i])
+		}
+	}, nil)
+	return p, results, err
 }
 
 // preparedText returns the statement inside a PREPARE, which the parser has accepted.

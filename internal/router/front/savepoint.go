@@ -18,6 +18,7 @@ func (s *session) savepoint(r *state.Request) (string, error) {
 	s.Tx.LastSavepoint++
 	l := state.Logged{Savepoint: r.Name, Number: s.Tx.LastSavepoint, Env: s.Env}
 	l.Query = l.Command("SAVEPOINT")
+	l.Query.Shielded = true // since its client takes it as made
 	s.Tx.Record(l, nil)
 	s.Keys.Enforcer().Savepoint(r.Name)
 	return "SAVEPOINT", nil

@@ -70,7 +70,7 @@ func (s *session) setConstraints(r *state.Request) (string, error) {
 	if r.Alone {
 		s.Warn(sqlstate.NoActiveTransaction, "SET CONSTRAINTS can only be used in transaction blocks")
 	}
-	if len(s.Tx.Participants()) == 0 { // some store must check the names
+	if len(s.Tx.Begun()) == 0 { // some store must check the names
 		if _, err := s.Tx.Exec(s.Tx.Participant(s.Tracker.AnyStore())); err != nil {
 			return "", err
 		}

@@ -44,6 +44,21 @@ func (s *Session) pin(p *txn.Participant) {
 	s.Pinned[p.Store], s.pins.changed, s.pins.onlyPID = p.Conn(), true, s.pins.onlyPID && p.Store.Index != 0
 }
 
+// PinUnforeseenLocks follows a transaction that a schema change has overtaken, and says whether the session keeps the connection.
+func (s *Session) PinUnforeseenLocks(p *txn.Participant) bool {
+	if p.Store.Index != 0 {
+		return false
+	}
+	results, err := p.Conn().Exec(context.Background(), wire.Text(`SELECT cleave.holds_lock($1)`, RoutersLock))
+	if p.LocksKnown = err == nil; err != nil || !IsTrue(results[0].Rows[0][0]) {
+		return false
+	}
+	s.pins.locked = true
+	s.pin(p)
+	p.Conn().Unsettle()
+	return true
+}
+
 // UnpinAll returns once the session's locks and temporary tables are gone. A backend that is only closed takes its time.
 func (s *Session) UnpinAll() {
 	for _, conn := range s.Pinned {

@@ -241,7 +241,7 @@ func (tx *Tx) CommitThrough(voters []*Participant, decider *store.Store, decide 
 func (tx *Tx) EndReaders(voters []*Participant) (wait func()) {
 	var ending sync.WaitGroup
 	for _, p := range tx.participants {
-		if !slices.Contains(voters, p) && !tx.ChangedSettings && p.conn != nil && !p.conn.Pinned() && !p.Lost() && p.conn.TxStatus == 'T' {
+		if !slices.Contains(voters, p) && !tx.ChangedSettings && p.conn != nil && !p.reserved && !p.conn.Pinned() && !p.Lost() && p.conn.TxStatus == 'T' {
 			ending.Go(func() {
 				if p.commitRead(); !p.Lost() {
 					tx.Release(p)
@@ -342,7 +342,7 @@ func (tx *Tx) endParticipants(end func(*Participant)) {
 	var others sync.WaitGroup
 	var last *Participant
 	for _, p := range tx.participants {
-		if p.conn == nil || p.Lost() || p.conn.TxStatus == 'I' {
+		if p.conn == nil || p.reserved || p.Lost() || p.conn.TxStatus == 'I' {
 			continue
 		}
 		if previous := last; previous != nil {

@@ -173,7 +173,7 @@ func (tx *Tx) queueEpochs(p *Participant) error {
 		p.conn.QueueSilent(&pool.HideParameters)
 	}
 	tx.queueView(p)
-	if !p.begun { // No rollback can undo this. It has a pipeline of its own, as what follows a Sync runs after an error too.
+	if !p.begun && !p.reserved { // No rollback can undo this. It has a pipeline of its own, as what follows a Sync runs after an error too.
 		if _, err := tx.Send(p, nil); err != nil {
 			return err
 		}

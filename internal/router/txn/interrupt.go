@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"cleave/internal/base/rpc"
+	"cleave/internal/pg/wire"
 	"cleave/internal/sql/analyze"
 	"cleave/internal/store/pool"
 )
@@ -24,6 +25,8 @@ type interrupts struct {
 	ctx      context.Context // ends the router's own waits; only the session's goroutine replaces it
 	cancel   context.CancelCauseFunc
 	running  []*pool.Conn
+	shielded []*pool.Conn  // see QueueOwed
+	withheld bool          // a cancel request waits for one of those
 	cancelIf string        // a condition on its backend, if the running pipeline commits
 	victim   bool          // ctx was ended by a deadlock, and by nothing else
 	chasing  bool          // see chase
@@ -72,6 +75,10 @@ func (tx *Tx) Interrupt(cause error) {
 // cancelRunning sends the cancel requests. The caller holds mu.
 func (tx *Tx) cancelRunning() {
 	for _, conn := range tx.running {
+		if slices.Contains(tx.shielded, conn) {
+			tx.withheld = true
+			continue
+		}
 		if tx.cancelIf == "" || backendIs(conn, tx.cancelIf) {
 			conn.Cancel()
 		}
@@ -137,7 +144,39 @@ func (tx *Tx) unwatch(conn *pool.Conn) {
 	tx.mu.Lock()
 	defer tx.mu.Unlock()
 	tx.running = slices.DeleteFunc(tx.running, func(c *pool.Conn) bool { return c == conn })
+	tx.unshield(conn)
+	tx.withheld = tx.withheld && len(tx.running) > 0
 	tx.noteResting(conn, conn.TxStatus == 'T' && conn.Lost() == nil)
+}
+
+// QueueOwed queues queries that the client has been answered for. Cancel requests wait until the last that is Shielded has run.
+func (tx *Tx) QueueOwed(p *Participant, queries []wire.Query) {
+	conn, last := p.conn, -1
+	for i := range queries {
+		if queries[i].Shielded {
+			last = i
+		}
+	}
+	for i := range queries {
+		if conn.QueueSilent(&queries[i]); i != last {
+			continue
+		}
+		tx.mu.Lock()
+		tx.shielded = append(tx.shielded, conn)
+		tx.mu.Unlock()
+		conn.QueueReport(func() {
+			tx.mu.Lock()
+			defer tx.mu.Unlock()
+			if tx.unshield(conn); tx.withheld {
+				tx.withheld = false
+				tx.cancelRunning()
+			}
+		})
+	}
+}
+
+func (tx *Tx) unshield(conn *pool.Conn) {
+	tx.shielded = slices.DeleteFunc(tx.shielded, func(c *pool.Conn) bool { return c == conn })
 }
 
 // Register shows the transaction to Watch, under an id that no other of the process has, until Close.

@@ -25,6 +25,7 @@ type Participant struct {
 	wipe  func() // follows that pipeline, if it has succeeded
 
 	Outplanned bool  // its connection was released under a later catalog than unchecked
+	LocksKnown bool  // and the session has kept any advisory lock that it had
 	unchecked  int64 // see CheckSchemaAtEnd
 
 	conn *pool.Conn
@@ -43,6 +44,7 @@ type progress struct {
 	readOn *store.Primary // of the first connection that it has had in this try of a statement
 
 	begun     bool
+	reserved  bool // see Reserve
 	ordered   bool // see OrderSnapshot
 	began     time.Time
 	opened    int          // pipelines
@@ -149,7 +151,7 @@ func (tx *Tx) borrow(p *Participant) (err error) {
 
 // Open starts a pipeline with all that the participant must run before the transaction's next statement there.
 func (tx *Tx) Open(p *Participant) error {
-	if !p.begun {
+	if !p.begun && !p.reserved {
 		p.began = time.Now()
 	}
 	if err := tx.Connect(p); err != nil {
@@ -168,13 +170,15 @@ func (tx *Tx) Open(p *Participant) error {
 	p.opened++
 	replays := len(p.owed) > 0 || !p.begun
 	if !p.begun {
-		p.begun = true
-		p.conn.QueueSilent(&wire.Query{SQL: tx.Begin})
+		if p.reserved {
+			tx.noteHeld(p.Store, p.conn)
+		} else {
+			p.conn.QueueSilent(&wire.Query{SQL: tx.Begin})
+		}
+		p.begun, p.reserved = true, false
 		tx.session.CatchUp(p)
 	}
-	for i := range p.owed {
-		p.conn.QueueSilent(&p.owed[i])
-	}
+	tx.QueueOwed(p, p.owed)
 	p.owed = nil
 	if replays && tx.ResetAll {
 		p.stamp = 0
@@ -270,7 +274,7 @@ func (tx *Tx) RollBackTo(p *Participant, command wire.Query) error {
 
 // Drop rolls a participant back and gives up its connection, so that it can begin again.
 func (tx *Tx) Drop(p *Participant) {
-	if p.conn != nil && p.conn.Lost() == nil && p.conn.TxStatus != 'I' {
+	if p.conn != nil && !p.reserved && p.conn.Lost() == nil && p.conn.TxStatus != 'I' {
 		_, _ = p.conn.Exec(context.Background(), rollbackQuery) // a connection that fails this is closed
 	}
 	tx.Release(p)
@@ -283,6 +287,10 @@ func (tx *Tx) Release(p *Participant) {
 	if p.conn == nil {
 		return
 	}
+	if p.reserved {
+		tx.endReserve(p)
+		return
+	}
 	if p.notePrimary(); p.Soiled {
 		p.conn.Close()
 	}
@@ -292,7 +300,7 @@ func (tx *Tx) Release(p *Participant) {
 	if tx.ChangedSettings {
 		tx.session.Settle(p)
 	}
-	if p.closeIfOutplanned(); !p.conn.Pinned() {
+	if tx.closeIfOutplanned(p); !p.conn.Pinned() {
 		tx.GiveBack(p.conn)
 	}
 	p.conn = nil

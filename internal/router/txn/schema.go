@@ -68,7 +68,7 @@ func (p *Participant) CheckSchemaAtEnd(planned int64) {
 }
 
 // closeIfOutplanned keeps from other sessions whatever such code has left under a later catalog.
-func (p *Participant) closeIfOutplanned() {
+func (tx *Tx) closeIfOutplanned(p *Participant) {
 	planned := p.unchecked
 	if p.unchecked = 0; planned == 0 || p.Lost() || p.conn.TxStatus != 'I' {
 		return
@@ -77,8 +77,9 @@ func (p *Participant) closeIfOutplanned() {
 	if err == nil && len(results[0].Notices) == 0 {
 		return
 	}
-	p.Outplanned = p.Outplanned || err == nil
-	p.Abandon()
+	if p.Outplanned = p.Outplanned || err == nil; err != nil || !tx.session.KeepsLocks(p) {
+		p.Abandon()
+	}
 }
 
 // Abandon closes a pooled connection on which a statement may have left what no rollback undoes.

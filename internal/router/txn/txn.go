@@ -82,6 +82,8 @@ type Session interface {
 	Committing(*Participant)
 	// Settle comes before a connection goes back, if the transaction has changed settings.
 	Settle(*Participant)
+	// KeepsLocks pins a connection on which code that no plan showed has taken a lock for the session, and says whether it has.
+	KeepsLocks(*Participant) bool
 	// Dropped says that a participant has been rolled back, to begin again.
 	Dropped(*Participant)
 }
@@ -153,9 +155,9 @@ func (tx *Tx) Participant(at *store.Store) *Participant {
 	return p
 }
 
-// Connected says whether any participant has a connection.
+// Connected says whether any participant has a connection, other than in reserve.
 func (tx *Tx) Connected() bool {
-	return slices.ContainsFunc(tx.participants, func(p *Participant) bool { return p.conn != nil })
+	return slices.ContainsFunc(tx.participants, func(p *Participant) bool { return p.conn != nil && !p.reserved })
 }
 
 // Begun returns the participants that have a transaction open in their store.

@@ -348,6 +348,11 @@ func (a *analysis) actNatively(s scope, k *catalog.ForeignKey, action catalog.Ac
 			columns = append(columns, c.Name)
 		}
 		a.write(s, k.Child, catalog.Update, columns)
+		for _, c := range k.ChildColumns {
+			if s.fired = true; action == catalog.SetDefault && c.Default != nil {
+				a.depend(s, *c.Default, false)
+			}
+		}
 	}
 }
 

@@ -48,6 +48,13 @@ func (ps *Pools) Busy(s *store.Store, login auth.Login, claim Claim) bool {
 	return !room
 }
 
+// Ample says whether half as many of a user's transactions could start as the pool allows.
+func (ps *Pools) Ample(s *store.Store, login auth.Login) bool {
+	p := ps.pool(key{store: s, user: login.User, id: login.ID})
+	n, room := p.budget.slots[Starting].lent(p)
+	return room && n < ps.size/2
+}
+
 func (p *pool) inTransactions() int {
 	starting, _ := p.budget.slots[Starting].lent(p)
 	joining, _ := p.budget.slots[Joining].lent(p)

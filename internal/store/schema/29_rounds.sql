@@ -93,7 +93,8 @@ CREATE FUNCTION cleave.fire_deferred_triggers(timing jsonb) RETURNS void LANGUAG
 DECLARE
     began   pg_catalog.text;
     headed  boolean := (pg_catalog.current_setting('cleave.headed', true) OPERATOR(pg_catalog.=) 'on') IS TRUE;
-    untimed numeric := cleave.untimed_writes(timing, headed);
+    untimed numeric := cleave.untimed_writes(timing, true);
+    without numeric := CASE WHEN NOT headed THEN cleave.untimed_writes(timing, false) END;
 BEGIN
     LOOP
         PERFORM pg_catalog.set_config('cleave.timing', timing::pg_catalog.text, true), pg_catalog.set_config('cleave.round', '', true);
@@ -103,10 +104,11 @@ BEGIN
             PERFORM cleave.restore_timing(timing); -- for what a cascade from another store may yet write
             EXIT;
         END IF;
+        headed := true; -- which RESET ALL may have hidden
         EXIT WHEN cleave.mark_round(false) OPERATOR(pg_catalog.=) (began::bigint OPERATOR(pg_catalog.+) 2);
     END LOOP;
     PERFORM pg_catalog.set_config('cleave.timing', '', true);
-    IF cleave.untimed_writes(timing, headed) OPERATOR(pg_catalog.<>) untimed THEN
+    IF cleave.untimed_writes(timing, headed) OPERATOR(pg_catalog.<>) (CASE WHEN headed THEN untimed ELSE without END) THEN
         RAISE feature_not_supported USING MESSAGE = 'a deferred trigger has fired a deferrable one, and the router cannot tell when that is due',
             HINT = 'Send SET CONSTRAINTS as a statement of its own, and end a procedure that commits with COMMIT.';
     END IF;

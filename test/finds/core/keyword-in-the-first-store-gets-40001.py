@@ -2,7 +2,6 @@
 """A READ COMMITTED transaction that has read now() in one store, and then calls a function that reads CURRENT_TIMESTAMP in the first,
 succeeds at its first try.
 """
-# Expected to fail.
 import pathlib
 import sys
 

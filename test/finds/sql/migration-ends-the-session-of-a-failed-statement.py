@@ -1,5 +1,4 @@
 #!/usr/bin/python3
-# Expected to fail.
 """A statement waits for a migration, whose new trigger takes a session's lock and then fails it. The router ends the session with 57P02."""
 import time
 from concurrent.futures import ThreadPoolExecutor

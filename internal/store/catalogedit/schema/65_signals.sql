@@ -7,6 +7,7 @@ BEGIN
         SET search_path = pg_catalog, pg_temp SET client_min_messages = error AS $body$
         BEGIN
             IF has_function_privilege('pg_lock_status()', 'EXECUTE') THEN
+                PERFORM pg_try_advisory_xact_lock_shared(1668050463, $1); -- which keeps the router from lending the sleeper to anyone else
                 PERFORM pg_cancel_backend(pid) FROM pg_lock_status()
                 WHERE (locktype, classid, objid, objsubid) = ('advisory', 1668050462, $1::oid, 2) AND pid <> $1 AND pid <> pg_backend_pid()
                     AND (SELECT usesysid FROM pg_stat_get_activity(pid)) = (SELECT usesysid FROM pg_stat_get_activity($1)) IS NOT FALSE;
