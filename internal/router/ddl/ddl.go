@@ -38,6 +38,7 @@ type Runner struct {
 	roleWrites state.ByStore[string] // what cleave.role_writes gave after the participant's last DDL
 	keys       *keys.Checker
 	clock      *clock.Clock
+	pause      func(*state.Request)    // holds a sale up, so it follows all waits that need not
 	stale      state.ByStore[[]string] // the copies that the statement must have read again
 
 	listed   *foreignkey.SchemaChange // the last to have listed the keys between stores
@@ -60,8 +61,11 @@ type Executor interface {
 }
 
 // New returns a session's.
-func New(s *state.Session, x Executor, keeper *settings.Keeper, k *keys.Checker, seq *sequences.Tracker, c *clock.Clock) *Runner {
-	return &Runner{Session: s, executor: x, settings: keeper, keys: k, sequences: seq, clock: c, roleWrites: state.NewByStore[string](s), stale: state.NewByStore[[]string](s)}
+func New(s *state.Session, x Executor, keeper *settings.Keeper, k *keys.Checker, seq *sequences.Tracker, c *clock.Clock, pause func(*state.Request)) *Runner {
+	return &Runner{
+		Session: s, executor: x, settings: keeper, keys: k, sequences: seq, clock: c, pause: pause,
+		roleWrites: state.NewByStore[string](s), stale: state.NewByStore[[]string](s),
+	}
 }
 
 // Dropped implements state.Part.
@@ -116,6 +120,7 @@ func (d *Runner) ChangeSchema(r *state.Request) (string, error) {
 	if err != nil {
 		return "", err
 	}
+	d.pause(r)
 	tag, err := d.broadcast(stores, r, keys)
 	if err != nil {
 		return "", err

@@ -292,7 +292,6 @@ func (d *Deferral) approachTurn() error {
 
 // TakeTurn comes before a statement that runs, and queues it if it locks rows of a hot table.
 func (d *Deferral) TakeTurn(r *state.Request) (err error) {
-	d.pauseDeferring(r)
 	if r.Alone && r.MayWrite {
 		d.spareReaders(namesOf(r.Writes))
 	}

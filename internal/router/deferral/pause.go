@@ -39,9 +39,9 @@ func (d *Deferral) announce(table string) {
 	}
 }
 
-// pauseDeferring comes before a statement that runs. If that alters a table with deferred writes, it waits for them.
-func (d *Deferral) pauseDeferring(r *state.Request) {
-	if r.Kind != analyze.DDL || r.NoTransaction || d.resume != nil ||
+// PauseDeferring waits for the deferred writes of a table that a schema change is about to alter. Further ones wait from then on.
+func (d *Deferral) PauseDeferring(r *state.Request) {
+	if r.Kind != analyze.DDL || d.resume != nil ||
 		!slices.ContainsFunc(d.altered(r), func(rel *catalog.Relation) bool {
 			return rel.Root != nil && d.hot.heat.HasDeferredWrites(rel.Root.Qualified)
 		}) {

@@ -62,7 +62,7 @@ func newSession(r *server, conn net.Conn) *session {
 	s.Clock = clock.New(own, r.common.clock, d)
 	s.Sequences = sequences.New(own, r.common.sequences, x.Evaluate, d)
 	s.Keys = keys.New(own, r.common.prober, x)
-	s.DDL = ddl.New(own, x, s.Keeper, s.Keys, s.Sequences, s.Clock)
+	s.DDL = ddl.New(own, x, s.Keeper, s.Keys, s.Sequences, s.Clock, d.PauseDeferring)
 	d.Init(own, r.common.hot, x.Run, s.Keeper, s.Clock, s.Sequences, s.Keys)
 	x.Init(own, s.Parts, s, r.common.joins, r.common.lanes)
 	s.all = []state.Part{s.Clock, d, s.Sequences, s.Keeper, s.Keys, s.DDL, x}
