@@ -245,6 +245,7 @@ func (w *writer) call(call *pg.FuncCall) string {
 			return w.draw(sequence)
 		}
 	case builtin && name == "current_setting" && constant && isCarried(strings.ToLower(argument)):
+		w.block(slices.ContainsFunc(call.GetArgs()[1:], func(n *pg.Node) bool { return n.GetAConst().GetVal() == nil }), errUnknownCode) // a null gives null
 		if w.repeats {
 			w.query.Rereads = append(w.query.Rereads, strings.ToLower(argument))
 		}
@@ -266,7 +267,7 @@ func (w *writer) isPure(f *catalog.Function) bool {
 }
 
 func stringConstant(n *pg.Node) (string, bool) {
-	for n.GetTypeCast() != nil {
+	for n.GetTypeCast() != nil && n.GetTypeCast().GetTypeName().GetTypmods() == nil { // which could shorten it
 		n = n.GetTypeCast().GetArg()
 	}
 	return n.GetAConst().GetSval().GetSval(), n.GetAConst().GetSval() != nil

@@ -1,6 +1,7 @@
 package deferral
 
 import (
+	"regexp"
 	"slices"
 
 	"cleave/internal/hot/shape"
@@ -10,6 +11,7 @@ import (
 	"cleave/internal/router/strategy"
 	"cleave/internal/router/txn"
 	"cleave/internal/sql/analyze"
+	"cleave/internal/sql/catalog"
 )
 
 // A transaction defers only while it is blind. All that it has been told of its deferred statements is checked when they
@@ -73,8 +75,19 @@ func (d *Deferral) needsTheRows(r *state.Request) shape.Obstacle {
 	case d.use.recalls && !d.isRiding() && !d.has(drawsUnseen): // the router answers it
 	case draws && (d.ordered() || d.isRiding()), len(r.Reads)+len(r.Locks)+len(r.Writes) > 0 && !d.overtakesRiders(r):
 		return errReadsOn
+	case d.ordered() && d.readsCatalog(r):
+		return "it is followed by a query of the catalog"
 	}
 	return ""
+}
+
+var catalogLookup = regexp.MustCompile(`(?i)\b((to_)?reg(class|type|proc|procedure|oper|operator|namespace|role|collation)|has_\w+_privilege|pg_has_role|pg_get_\w+def|(obj|col)_description)\b`)
+
+// readsCatalog is for a statement that names no table. It could still see the DDL of one who has had the row before.
+func (d *Deferral) readsCatalog(r *state.Request) bool {
+	return catalogLookup.MatchString(r.Shape) || slices.ContainsFunc(r.Stored, func(name string) bool {
+		return slices.ContainsFunc(d.Tx.View.Catalog.FunctionsNamed(name), func(f *catalog.Function) bool { return catalogLookup.MatchString(f.Source) })
+	})
 }
 
 // isBookkeeping says whether a statement can tell nothing of what is deferred, and changes nothing of what that means.
