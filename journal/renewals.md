@@ -10,6 +10,7 @@ deadlocks, since no detector sees a wait in the queue, and it freed the rows of 
 | **Its router renews it** | Chosen. A renewal that is missed falls back on the old timer, so no mistake can hang a row. |
 
 Every 200 ms a router renews a transaction that has a ticket, a row or a claim, if its session has waited for its client since, or a store is working for it.
+One whose statement has failed is not, until it rolls back to a savepoint.
 One that waits for a store's lock is renewed only while nobody who has locks has waited long in the queue. One that waits in the queue is renewed by those ahead of it.
 So renewals enter a chain of waits only at an end that moves, and a cycle gets none.
 

@@ -13,6 +13,7 @@ import (
 // Meet comes before anything else is done with one of the client's statements.
 func (d *Deferral) Meet(r *state.Request) {
 	d.running, d.use = r, hotUse{}
+	d.Tx.NoteFailed(d.Tx.Failed)
 }
 
 // Wants says whether a statement that the client has sent behind the present one is worth a rehearsal.

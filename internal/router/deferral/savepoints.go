@@ -148,6 +148,7 @@ func (d *Deferral) RollBackDeferred(savepoint int) {
 	if d.has(func(item *deferred) bool { return item.level >= savepoint && drawsUnseen(item) }) {
 		d.outdraw()
 	}
+	wasOrdered := d.ordered()
 	var claims []string
 	var stores []*store.Store
 	d.items = slices.DeleteFunc(d.items, func(item *deferred) bool {
@@ -162,8 +163,9 @@ func (d *Deferral) RollBackDeferred(savepoint int) {
 	d.footing.lost = d.footing.lost || d.footing.locked != nil || d.footing.stored != nil
 	if d.bareAgain(savepoint); !d.ordered() {
 		d.reads = nil
+		d.endStakes()
 	}
-	if !d.Any() || !d.ordered() && (d.ticket.taken || d.held != nil) {
+	if !d.Any() || !d.ordered() && (wasOrdered || d.ticket.taken || d.held != nil) {
 		d.giveBack()
 	} else if claims != nil { // a queue that does not answer has lost them too
 		_, _ = d.askQueue(stores, &batch.Request{Request: queue.Request{Want: queue.Claim, Rows: claims, Drops: true}})

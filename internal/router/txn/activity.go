@@ -12,6 +12,9 @@ func (tx *Tx) AwaitsClient() { tx.exchanges.Add(1) }
 // HeardClient follows that wait.
 func (tx *Tx) HeardClient() { tx.exchanges.Add(1) }
 
+// NoteFailed says whether the transaction has failed. It then does not go on, since its error may have undone what others wait for.
+func (tx *Tx) NoteFailed(failed bool) { tx.failed.Store(failed) }
+
 // Activity returns what tells another goroutine how the session has fared since it last asked. One that goes on has been waiting for
 // its client, or a store is working for it, so it is in no deadlock. A blocked one waits for a store's lock. Any other waits in the cluster.
 func (tx *Tx) Activity() func() (goesOn, blocked bool) {
@@ -19,7 +22,7 @@ func (tx *Tx) Activity() func() (goesOn, blocked bool) {
 	return func() (bool, bool) {
 		before := last
 		if last = tx.exchanges.Load(); last != before || last%2 == 1 {
-			return true, false
+			return !tx.failed.Load(), false
 		}
 		tx.mu.Lock()
 		running := slices.Clone(tx.running)

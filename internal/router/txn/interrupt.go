@@ -20,6 +20,7 @@ import (
 type interrupts struct {
 	id        uint32        // see Register
 	exchanges atomic.Uint32 // is odd while the session waits for its client
+	failed    atomic.Bool
 
 	mu       sync.Mutex
 	ctx      context.Context // ends the router's own waits; only the session's goroutine replaces it
