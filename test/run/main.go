@@ -54,6 +54,13 @@ func run(ctx context.Context, pattern string) (passed bool, err error) {
 	if err != nil {
 		return false, err
 	}
+	cores, err := ownCores()
+	if err == nil && pattern == "" && !*onlyBuild && !*onlyRaced {
+		err = requireMachine(len(cores), *memoryDir)
+	}
+	if err != nil {
+		return false, err
+	}
 	prefix, _ := wanted.LiteralPrefix()
 	tests, err := build(ctx, prefix)
 	if err != nil {
@@ -68,10 +75,6 @@ func run(ctx context.Context, pattern string) (passed bool, err error) {
 		return true, clustertest.BuildReleases(ctx)
 	}
 
-	cores, err := ownCores()
-	if err != nil {
-		return false, err
-	}
 	root, _ := filepath.Abs(outDir)
 	templates, err := os.MkdirTemp(root, "templates-")
 	if err = errors.Join(err, os.Setenv(clustertest.TemplatesEnv, templates)); err != nil {
