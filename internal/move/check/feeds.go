@@ -2,12 +2,16 @@ package check
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 	"strings"
 
 	"github.com/jackc/pgx/v5"
+	"github.com/jackc/pgx/v5/pgconn"
 
+	"cleave/internal/pg/sqlstate"
+	"cleave/internal/sql/catalog"
 	"cleave/internal/store"
 )
 
@@ -119,4 +123,18 @@ func FeedsOfCopy(ctx context.Context, follower *store.Store, group int) (string,
 // publication that names such a table is still meant to.
 func StrandedFeeds(ctx context.Context, at *store.Store) ([]Feed, error) {
 	return readFeeds(ctx, at, func(f Feed) bool { return f.Kind != subscription && !f.Owned && (f.Moving || f.Listed) })
+}
+
+// truncateRefusal returns why a store would not truncate its share of these tables, which has to do with its feeds.
+func (m *move) truncateRefusal(ctx context.Context, tables []*catalog.Relation) string {
+	for _, k := range m.ForeignKeys {
+		if !slices.Contains(tables, k.Parent) || m.moves(k.Child) == m.moves(k.Parent) || m.storeNow(k.Parent).Last() == nil {
+			continue
+		}
+		_, err := m.storeNow(k.Parent).Last().Pool.Exec(ctx, `SELECT cleave.refuse_published_truncate($1)`, []string{k.Parent.Qualified})
+		if e, ok := errors.AsType[*pgconn.PgError](err); ok && e.Code == sqlstate.Unsupported {
+			return e.Message
+		}
+	}
+	return ""
 }

@@ -110,8 +110,11 @@ func (m *move) foresee(ctx context.Context, ask *planners, s analyze.Statement, 
 
 // lateRefusal returns why the router would not run a statement, if that shows only in its views or as its fetches are planned.
 func (m *move) lateRefusal(ctx context.Context, ask *planners, s analyze.Statement) string {
+	if s.Kind == analyze.Truncate {
+		return m.truncateRefusal(ctx, s.Writes)
+	}
 	request, err := m.request(ask, s, false)
-	if err == nil && s.Kind != analyze.Lock && s.Kind != analyze.Truncate && time.Since(ask.began) < estimating {
+	if err == nil && s.Kind != analyze.Lock && time.Since(ask.began) < estimating {
 		err = join.Rehearse(ctx, request)
 	}
 	if e, ok := errors.AsType[*pgconn.PgError](err); ok && e.Code == sqlstate.Unsupported && e.Routine == "" { // which is cleave's own
