@@ -43,6 +43,9 @@ func Run(ctx context.Context, stores *store.Set, groupName, target string) (*Rep
 }
 
 func lostConnection(err error) bool {
+	if errors.Is(err, context.DeadlineExceeded) { // a store has stayed down
+		return false
+	}
 	_, broken := errors.AsType[*net.OpError](err)
 	return broken || errors.Is(err, io.ErrUnexpectedEOF) || errors.Is(err, context.Canceled) || errors.Is(err, store.ErrDeposed) ||
 		strings.HasPrefix(sqlstate.Of(err), "57P")
@@ -59,7 +62,7 @@ func runOnce(ctx context.Context, stores *store.Set, groupName, target string) (
 	m.checkNumbers()
 	m.checkViews()
 	for _, step := range []func(context.Context) error{
-		m.checkForeignKeys, m.checkTables, m.checkMaterializedViews, m.checkHidden, m.checkDispatchedLocks, m.checkEventTriggers, m.checkStores, m.checkFeeds, m.checkTraffic, m.checkHot,
+		m.awaitStores, m.checkForeignKeys, m.checkTables, m.checkMaterializedViews, m.checkHidden, m.checkDispatchedLocks, m.checkEventTriggers, m.checkStores, m.checkFeeds, m.checkTraffic, m.checkHot,
 		m.checkDirectClients, m.estimate,
 	} {
 		if err := step(ctx); err != nil {

@@ -118,7 +118,7 @@ func (m *move) lateRefusal(ctx context.Context, ask *planners, s analyze.Stateme
 		err = join.Rehearse(ctx, request)
 	}
 	if e, ok := errors.AsType[*pgconn.PgError](err); ok && e.Code == sqlstate.Unsupported && e.Routine == "" { // which is cleave's own
-		return e.Message
+		return e.Message + ", at least inside a transaction at READ COMMITTED"
 	}
 	return ""
 }
@@ -156,8 +156,8 @@ func withUnknownValues(s analyze.Statement, selectsNumbers bool) (sql string, pa
 		case *pg.SelectStmt:
 			number(n.LimitCount, pageSize)
 			number(n.LimitOffset, 0)
-			for _, key := range n.GroupClause {
-				number(key, 1)
+			for i, key := range n.GroupClause {
+				number(key, int64(min(i+1, len(n.TargetList))))
 			}
 			for _, target := range n.TargetList {
 				if selectsNumbers {

@@ -57,6 +57,14 @@ const standbysSQL = `WITH standbys AS (
 // storePatience is how long check waits for a store's primary.
 const storePatience = 15 * time.Second
 
+func (m *move) awaitStores(ctx context.Context) error {
+	ctx, cancel := context.WithTimeout(ctx, storePatience)
+	defer cancel()
+	_, source := m.source.Await(ctx)
+	_, target := m.target.Await(ctx)
+	return cmp.Or(source, target)
+}
+
 func readFacts(ctx context.Context, s *store.Store) (*facts, error) {
 	ctx, cancel := context.WithTimeout(ctx, storePatience)
 	defer cancel()

@@ -120,8 +120,10 @@ func (m *move) judgeStatement(ctx context.Context, ask *planners, seen traffic.S
 func (m *move) judgeAlone(seen traffic.Seen, s analyze.Statement) (Finding, bool) {
 	f := Finding{Verdict: BlocksFlip, Kind: "statement", Subject: seen.Shape, headline: analyze.Abridge(seen.Shape, longestHeadline), refused: true}
 	switch {
-	case seen.Commits && slices.ContainsFunc(m.named(seen.Writes), m.hasCrossingKey):
-		f.Verdict, f.Detail = BlocksMove, "It commits, and writes a table whose foreign key would cross stores. From the start of the move that fails."
+	case slices.ContainsFunc(m.ForeignKeys, func(k *catalog.ForeignKey) bool {
+		return m.moves(k.Child) != m.moves(k.Parent) && slices.Contains(seen.Keys, traffic.KeyName(k))
+	}):
+		f.Verdict, f.Detail = BlocksMove, "It commits, and needs a foreign key that would cross stores. From the start of the move that fails."
 		f.Action = "Take the COMMIT out, and commit from the client."
 	case s.Plan != nil && s.Kind == analyze.Truncate && m.truncatesCopy(s.Writes):
 		f.Detail = "It truncates a parent with its moving child, which is refused while the parent's store keeps a copy of that child."

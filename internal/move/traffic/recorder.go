@@ -95,11 +95,11 @@ func (r *Recorder) Statement(tx *Transaction, application string, s analyze.Stat
 	}
 	tx.temporary = tx.temporary || plan.Temp || usesTemporary
 	tx.asksID = tx.asksID || plan.State.FirstOnly != ""
-	if several || plan.SequenceList || plan.State.HiddenFact != "" || only != nil && (plan.Commits || plan.Advisory || plan.Temp || plan.Unknown || plan.State.Unlike(false) != "" || plan.State.RowVersion) {
+	if several || plan.SequenceList || plan.State.HiddenFact != "" || only != nil && (plan.Commits && plan.Keys != nil || plan.Advisory || plan.Temp || plan.Unknown || plan.State.Unlike(false) != "" || plan.State.RowVersion) {
 		r.count(key{application: application, plan: plan, temporary: usesTemporary}, func() Pattern {
 			first = true
 			return Pattern{
-				Shape: shapeOf(plan), Specimen: specimenOf(s), Path: plan.Path, Commits: plan.Commits,
+				Shape: shapeOf(plan), Specimen: specimenOf(s), Path: plan.Path, Keys: keysOf(plan),
 				Reads: names(plan.Reads), Writes: names(slices.Concat(plan.Writes, plan.Locks)),
 				Permanent: plan.Unknown && !usesTemporary,
 			}
@@ -110,6 +110,13 @@ func (r *Recorder) Statement(tx *Transaction, application string, s analyze.Stat
 
 func shapeOf(plan *analyze.Plan) string {
 	return strings.ToValidUTF8(analyze.Abridge(plan.Shape, maxShape), "?")
+}
+
+func keysOf(plan *analyze.Plan) (keys []string) {
+	for i := 0; plan.Commits && i < len(plan.Keys); i++ {
+		keys = append(keys, KeyName(plan.Keys[i]))
+	}
+	return keys
 }
 
 // longList matches all but the first of many values or rows.

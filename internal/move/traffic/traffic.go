@@ -11,6 +11,7 @@ import (
 
 	"github.com/jackc/pgx/v5"
 
+	"cleave/internal/sql/catalog"
 	"cleave/internal/store"
 )
 
@@ -26,11 +27,11 @@ type Pattern struct {
 	Reads       []string `json:"reads,omitempty"`
 	Writes      []string `json:"writes,omitempty"`    // and tables that it locks
 	Notifying   []string `json:"notifying,omitempty"` // those of them used by statements that also send NOTIFY
+	Keys        []string `json:"keys,omitempty"`      // the foreign keys of a statement that may commit, by KeyName
 
 	Serializable bool `json:"serializable,omitempty"`
 	Temporary    bool `json:"temporary,omitempty"` // the transaction uses temporary objects
 	Permanent    bool `json:"permanent,omitempty"` // the statement names tables that the catalog lacked, and no temporary one
-	Commits      bool `json:"commits,omitempty"`   // the statement may end its transaction
 	AsksID       bool `json:"asks_id,omitempty"`   // the transaction takes its id, or some such number, from the first store
 	Dropped      bool `json:"dropped,omitempty"`   // stands for all that a full router could not record
 
@@ -39,6 +40,9 @@ type Pattern struct {
 
 // Text is a statement like those that were seen.
 func (p Pattern) Text() string { return cmp.Or(p.Specimen, strings.ReplaceAll(p.Shape, "?", "'0'")) }
+
+// KeyName tells a foreign key from all others.
+func KeyName(k *catalog.ForeignKey) string { return k.Name + " of " + k.Child.Qualified }
 
 // Seen is a pattern with its count over all routers.
 type Seen struct {

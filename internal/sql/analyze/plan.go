@@ -101,6 +101,7 @@ type Plan struct {
 
 	// Unproven are the keys between stores that are NOT VALID, and whose children it may update.
 	Unproven []*catalog.ForeignKey
+	Keys     []*catalog.ForeignKey // that it checks or sets off
 
 	Changes       []Change  // its deletes and updates, and those of its functions, but not what foreign keys make of them
 	Actions       []Change  // what they do make of them

@@ -309,8 +309,9 @@ func sets(names []string, columns []*catalog.Column) bool {
 func (a *analysis) foreignKeys(s scope, r *catalog.Relation, events catalog.Event, columns []string) {
 	updates := events&catalog.Update != 0
 	for _, k := range r.ForeignKeys {
-		if k.StandIn && (events&catalog.Insert != 0 || updates && sets(columns, k.ChildColumns)) {
-			a.plan.Notes = true
+		if events&catalog.Insert != 0 || updates && sets(columns, k.ChildColumns) {
+			a.plan.Notes = a.plan.Notes || k.StandIn
+			add(&a.plan.Keys, k)
 		}
 		if k.StandIn && updates && !k.Validated && !slices.Contains(a.plan.Unproven, k) {
 			a.plan.Unproven = append(a.plan.Unproven, k)
@@ -328,7 +329,7 @@ func (a *analysis) foreignKeys(s scope, r *catalog.Relation, events catalog.Even
 
 // act adds what a foreign key does to its children when their parent is deleted or changes its key.
 func (a *analysis) act(s scope, k *catalog.ForeignKey, action catalog.Action, event catalog.Event) {
-	if k.StandIn {
+	if add(&a.plan.Keys, k); k.StandIn {
 		a.plan.Notes = true
 		a.timeInCascade(s, k, action, event)
 	} else {
