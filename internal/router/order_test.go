@@ -7,6 +7,7 @@ import (
 	"github.com/jackc/pgx/v5"
 	"github.com/stretchr/testify/require"
 
+	"cleave/internal/pg/sqlstate"
 	"cleave/internal/testkit/clustertest"
 	"cleave/internal/testkit/pgtest"
 )
@@ -91,4 +92,18 @@ func TestNotificationFollowsThatOfACommitWhichItsSenderHasSeen(t *testing.T) {
 	}
 	c.Resume("router-1")
 	require.NoError(t, <-done)
+}
+
+func TestDeferredKeyThatWaitsKeepsNobodyFromACut(t *testing.T) {
+	c := splitInTwo(t, nil)
+	holder, committer := c.Connect(0), c.Connect(0)
+	runAll(t, holder, `CREATE TABLE parents (id int PRIMARY KEY); INSERT INTO parents VALUES (1); CREATE TABLE children (id int REFERENCES parents INITIALLY DEFERRED)`)
+	runAll(t, holder, `BEGIN`, `SELECT FROM parents FOR UPDATE`)
+	runAll(t, committer, `BEGIN`, `INSERT INTO children VALUES (1)`, `INSERT INTO far VALUES (1)`, `NOTIFY decide_here`)
+	committed := start(committer, `COMMIT`)
+	awaitBackend(t, pgtest.Connect(t, c.StoreDSN("shared")), `wait_event = 'transactionid'`)
+	runAll(t, c.Connect(0), `BEGIN ISOLATION LEVEL REPEATABLE READ`, `TABLE far`, `COMMIT`)
+	runAll(t, holder, `DELETE FROM parents`, `COMMIT`)
+	require.Equal(t, sqlstate.ForeignKeyViolation, sqlstate.Of(<-committed))
+	require.Zero(t, number(t, committer, `SELECT sum(n) FROM far`))
 }

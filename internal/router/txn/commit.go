@@ -179,6 +179,7 @@ func (tx *Tx) sendCommitAnd(p *Participant, queueMore func(*Participant), querie
 		p.HideToken()
 	}
 	tx.queueBeforeEnd(p)
+	tx.queueBeforeGate(p)
 	for i := range queries {
 		p.conn.QueueSilent(&queries[i])
 	}

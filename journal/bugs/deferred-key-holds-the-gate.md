@@ -1,0 +1,9 @@
+# A deferred key that waited for a row kept every cut from being taken
+
+- **Found by** a load of mixed readers, written to try [the readers' new cuts](two-stores-show-commits-in-opposite-orders.md).
+- **How it showed.** Commits and reads stalled for a second or two, and `REPEATABLE READ` got `40001` for as long as the row was held.
+- **Cause.** A commit took the gate, and only then did PostgreSQL check its deferred keys.
+- **Fix.** They are checked just ahead of the gate, in the same flight.
+- **Test.** `TestDeferredKeyThatWaitsKeepsNobodyFromACut`.
+- **Cost.** Two more statements in such a commit's flight.
+- **Left.** A transaction with a deferred trigger, dynamic SQL or DDL still waits inside the gate.
