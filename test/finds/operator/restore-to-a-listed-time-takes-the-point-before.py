@@ -5,7 +5,7 @@ acknowledged between the two is missing (a whole point_every, or more). For the 
 Promise: R5 and R1; the command's own advice is to give "a name or a time that `cleave restore-point list` shows".
 Cause: a point's time has milliseconds. cli/restore.go prints it with time.RFC3339, which cuts them off, and Repository.Find wants !p.Time.After(until).
 CONTROL=1 gives the name from the same line."""
-from archive_kit import name_archive, repository, restore, start_archive, try_point, until
+from archive_kit import repository, restore, start_archive, try_point, until
 from rig import CONTROL, answer, cluster, connect, verdict
 
 with repository() as conf, cluster("shared,s1", nodes=1, routers=1) as c:
