@@ -1,11 +1,15 @@
 #!/usr/bin/python3
 # Expected to fail.
 """A flip goes through, and fails nobody, beside a queue for one row inside PostgreSQL that takes a second to drain."""
+import pathlib
+import sys
 import subprocess
 import threading
 import time
 from concurrent.futures import ThreadPoolExecutor
 
+sys.dont_write_bytecode = True
+sys.path.insert(0, str(pathlib.Path(__file__).resolve().parents[1]))
 from rig import CONTROL, answer, cluster, connect, verdict
 
 with cluster(nodes=1) as c:

@@ -1,8 +1,12 @@
 #!/usr/bin/python3
 # Judges time.
 """Writes go on within 2 s when a primary's streams break after the secret has changed. A jump of its clock breaks them all."""
+import pathlib
+import sys
 import time
 
+sys.dont_write_bytecode = True
+sys.path.insert(0, str(pathlib.Path(__file__).resolve().parents[1]))
 from rig import CONTROL, cluster, connect, verdict
 
 with cluster("shared", routers=1) as c:
