@@ -107,3 +107,16 @@ func TestDeferredKeyThatWaitsKeepsNobodyFromACut(t *testing.T) {
 	require.Equal(t, sqlstate.ForeignKeyViolation, sqlstate.Of(<-committed))
 	require.Zero(t, number(t, committer, `SELECT sum(n) FROM far`))
 }
+
+func TestSerializableSnapshotDoesWithoutACutThatCannotBeHad(t *testing.T) {
+	c := splitInTwo(t, nil)
+	shared, committer := pgtest.Connect(t, c.StoreDSN("shared")), c.Connect(0)
+	runAll(t, committer, slowTable)
+	runAll(t, shared, `SELECT pg_advisory_lock(1)`)
+	runAll(t, committer, `BEGIN`, `INSERT INTO slow VALUES (1)`, `INSERT INTO far VALUES (1)`, `NOTIFY decide_here`)
+	committed := start(committer, `COMMIT`)
+	awaitBackend(t, shared, `wait_event = 'advisory'`)
+	runAll(t, c.Connect(0), `BEGIN ISOLATION LEVEL SERIALIZABLE`, `LOCK far IN ACCESS SHARE MODE`, `TABLE far`, `COMMIT`)
+	runAll(t, shared, `SELECT pg_advisory_unlock(1)`)
+	require.NoError(t, <-committed)
+}

@@ -6,6 +6,7 @@
 - **Fix:** a snapshot counts only if no participant that it missed is decided afterwards. PostgreSQL takes a query's snapshot at `Bind`, so the router lists the prepared participants on both sides of that, and binds again if need be.
   A count of finishes tells of one that came and went in between. After two tries it binds on a cut. Cursors, standby reads, the open fetch of a small join and `SERIALIZABLE` snapshots go the same way. `models/order.pml` fails without either listing or the count.
 - **Still open:** the snapshots of writes, locking reads, `COPY`, volatile functions and `DEFERRABLE` transactions, which cannot be taken again: `writes-and-functions-see-commits-in-opposite-orders.py`.
+  So are those of queries that take over 200 ms to plan, which would have to be done inside the cut. An outside test of the fix, run by a model, found that they got `40001` each time and held commits up: `slowly-planned-query-fails-beside-transfers.py`. For them the fix is undone.
 - **Test:** `test/finds/record/two-stores-show-commits-in-opposite-orders.py`, `every-query-shows-commits-in-one-order.py`, and `TestReadShowsNoCommitWithoutAnEarlierOne`, which forces the race.
 - **Cost:** a quick read has one more query in its flight, any other up to two more round trips, and such reads no longer share a pipeline. Beside steady commits they take cuts, which hold the writers up.
 - **What failed:**

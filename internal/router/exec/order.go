@@ -1,6 +1,9 @@
 package exec
 
 import (
+	"errors"
+	"time"
+
 	"cleave/internal/commit/xact"
 	"cleave/internal/pg/wire"
 	"cleave/internal/router/state"
@@ -63,10 +66,33 @@ func (x *Executor) runInOrder(p *txn.Participant, r *state.Request, how strategy
 	return x.runPlainly(p, r, strategy.Inside)
 }
 
+// slowPlan is too long for a cut to hold commits up.
+const slowPlan = 200 * time.Millisecond
+
+var errSlowPlan = errors.New("the query is planned too slowly for a cut")
+
+// planInOrder is InOrder for a snapshot that PostgreSQL takes only after it has planned the query. If that is slow each time,
+// the query has just its barrier, as a write has.
+func (x *Executor) planInOrder(p *txn.Participant, tables []string, take func() (before, after xact.Listing, err error)) error {
+	tries, quickest := 0, slowPlan
+	err := x.Tx.InOrder(p, tables, func() (before, after xact.Listing, err error) {
+		began := time.Now()
+		before, after, err = take()
+		if tries, quickest = tries+1, min(quickest, time.Since(began)); err == nil && tries > 1 && quickest == slowPlan {
+			err = errSlowPlan
+		}
+		return before, after, err
+	})
+	if errors.Is(err, errSlowPlan) {
+		return nil
+	}
+	return err
+}
+
 // bindInOrder takes a query's snapshot, which PostgreSQL does at its Bind. Nothing of it runs, so that can be repeated.
 func (x *Executor) bindInOrder(p *txn.Participant, r *state.Request) error {
 	var sink wire.Sink = &x.relay
-	return x.Tx.InOrder(p, r.InOrder, func() (before, after xact.Listing, err error) {
+	return x.planInOrder(p, r.InOrder, func() (before, after xact.Listing, err error) {
 		l := state.Listing{Twice: true}
 		p.Conn().QueueClosePortal(r.Portal.Name)
 		p.Conn().QueueInto(&listingQuery, &l.Before)
@@ -87,7 +113,7 @@ func (x *Executor) openInOrder(p *txn.Participant, r *state.Request, tables []st
 		name = r.Name
 	}
 	defer func(was wire.Portal) { r.Listing, r.Portal = nil, was }(r.Portal)
-	err = x.Tx.InOrder(p, tables, func() (before, after xact.Listing, err error) {
+	err = x.planInOrder(p, tables, func() (before, after xact.Listing, err error) {
 		if r.Listing != nil {
 			r.Portal.Describe = false // the client has had that
 			p.Conn().QueueClosePortal(name)

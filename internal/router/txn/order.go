@@ -58,16 +58,16 @@ func (tx *Tx) InOrder(p *Participant, tables []string, take func() (before, afte
 				return err
 			}
 		}
-		ctx, cancel := context.WithTimeoutCause(tx.ctx, wait, errCutIsSlow)
-		err := tx.onCut(ctx, p.Store, tables, snapshot)
-		if cancel(); !errors.Is(err, errCutIsSlow) {
+		if err := tx.onCut(wait, p.Store, tables, snapshot); !errors.Is(err, errCutIsSlow) {
 			return err
 		}
 	}
 	return errNoOrder
 }
 
-func (tx *Tx) onCut(ctx context.Context, at *store.Store, tables []string, snapshot func(context.Context) error) error {
+func (tx *Tx) onCut(wait time.Duration, at *store.Store, tables []string, snapshot func(context.Context) error) error {
+	ctx, cancel := context.WithTimeoutCause(tx.ctx, wait, errCutIsSlow)
+	defer cancel()
 	orderCuts.Inc()
 	placed := make([]xact.Table, len(tables))
 	for i, name := range tables {
@@ -88,16 +88,11 @@ func (tx *Tx) OrderSnapshot(p *Participant, tables []string) error {
 	if err != nil || tx.Isolation == Serializable && string(shown[0].Rows[0][0]) == "on" { // it may wait for the very commits that a cut holds
 		return err
 	}
+	order := tx.InOrder
 	if !restartable {
-		return tx.onCut(tx.ctx, p.Store, tables, func(context.Context) error {
-			if taken {
-				return ErrMomentGone
-			}
-			taken = true
-			return tx.snapshot([]*Participant{p})
-		})
+		order = tx.onceInOrder
 	}
-	return tx.InOrder(p, tables, func() (before, after xact.Listing, err error) {
+	return order(p, tables, func() (before, after xact.Listing, err error) {
 		if taken {
 			tx.Drop(p)
 		}
@@ -105,8 +100,8 @@ func (tx *Tx) OrderSnapshot(p *Participant, tables []string) error {
 		if _, err = tx.Exec(p); err != nil { // from here on it keeps its primary
 			return before, after, err
 		}
-		if before, err = xact.List(tx.ctx, p.conn.Primary); err != nil {
-			return before, after, cmp.Or[error](context.Cause(tx.ctx), &wire.LostError{Cause: err.Error()})
+		if before, err = tx.list(p); err != nil {
+			return before, after, err
 		}
 		listed, err := tx.Exec(p, wire.Query{SQL: xact.ListingSQL})
 		if err == nil {
@@ -114,4 +109,47 @@ func (tx *Tx) OrderSnapshot(p *Participant, tables []string) error {
 		}
 		return before, after, err
 	})
+}
+
+// onceInOrder is InOrder for a snapshot that cannot be taken again. It hopes only if a cut is slow and the store has been still meanwhile.
+func (tx *Tx) onceInOrder(p *Participant, tables []string, take func() (before, after xact.Listing, err error)) error {
+	var before, after xact.Listing
+	taken := false
+	snapshot := func(context.Context) (err error) {
+		if taken {
+			return errCutIsSlow
+		}
+		taken = true
+		before, after, err = take()
+		return err
+	}
+	last, err := tx.list(p)
+	for wait := firstCutWait; err == nil && !taken; wait += wait / 4 {
+		if wait >= lastCutWait {
+			return errNoOrder
+		}
+		if err = tx.onCut(wait, p.Store, tables, snapshot); !errors.Is(err, errCutIsSlow) {
+			return err
+		}
+		earlier := last
+		if last, err = tx.list(p); err == nil && !taken && earlier.Adjoins(last) {
+			err = snapshot(tx.ctx)
+		}
+	}
+	if err != nil {
+		return err
+	}
+	lags, err := tx.Lags(p.Store, before, after, tables)
+	if lags {
+		return errNoOrder
+	}
+	return err
+}
+
+func (tx *Tx) list(p *Participant) (xact.Listing, error) {
+	l, err := xact.List(tx.ctx, p.conn.Primary)
+	if err != nil {
+		return l, cmp.Or[error](context.Cause(tx.ctx), &wire.LostError{Cause: err.Error()})
+	}
+	return l, nil
 }
