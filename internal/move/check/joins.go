@@ -114,10 +114,10 @@ func (m *move) lateRefusal(ctx context.Context, ask *planners, s analyze.Stateme
 		return m.truncateRefusal(ctx, s.Writes)
 	}
 	request, err := m.request(ask, s, false)
-	if err == nil && s.Kind != analyze.Lock && time.Since(ask.began) < estimating {
-		err = join.Rehearse(ctx, request)
+	if err != nil || s.Kind == analyze.Lock || time.Since(ask.began) > estimating {
+		return ""
 	}
-	if e, ok := errors.AsType[*pgconn.PgError](err); ok && e.Code == sqlstate.Unsupported && e.Routine == "" { // which is cleave's own
+	if e, ok := errors.AsType[*pgconn.PgError](join.Rehearse(ctx, request)); ok && e.Code == sqlstate.Unsupported && e.Routine == "" { // which is cleave's own
 		return e.Message + ", at least inside a transaction at READ COMMITTED"
 	}
 	return ""
