@@ -194,8 +194,14 @@ func (d *Deferral) lockAndRun() error {
 			return err
 		}
 	}
-	return d.runDeferred(locked)
+	err := d.runDeferred(locked)
+	if err == nil && !d.committing && slices.ContainsFunc(locked, (*deferred).misses) { // PostgreSQL has locked no such row
+		d.giveBack()
+	}
+	return err
 }
+
+func (item *deferred) misses() bool { return item.matched() < len(item.steps) }
 
 // follows says whether an insert must not overtake an earlier statement. Ahead of its parent's update it would share a
 // lock that no other client could have had then, and two such transactions could deadlock.
@@ -207,7 +213,7 @@ func (item *deferred) follows(earlier *deferred) bool {
 // falters says whether a transaction takes its ticket's rows for a statement that is likely to fail, and is sure to change them.
 func (d *Deferral) falters() bool {
 	return d.ticket.taken && d.ordered() && len(d.Tx.Savepoints()) == 0 && slices.Contains([]shape.Obstacle{errNoParent, errDenied, errUnrehearsed}, d.use.obstacle) &&
-		!d.has(func(item *deferred) bool { return item.hole || item.matched() < len(item.steps) })
+		!d.has(func(item *deferred) bool { return item.hole || item.misses() })
 }
 
 // holdDeferred gets the pending updates' rows from the queue. Under their locks they must be as a ticket has vouched for.
