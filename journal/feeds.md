@@ -36,7 +36,7 @@ A repeated `flip --carry-feeds` used to ready the feeds again in mid-flip, and c
 The [feed that never caught up](outside-record.md) left no logs, and was not reproduced. One cause would fit: that run dropped its old slot past the routers, a failover within a second brings such a slot back, and the next flip waits for its reader.
 PostgreSQL's own synchronized slots return in the same way. The run now drops it through a router, which had made a drop durable only in the simple protocol. Runs of that seed did find [a standby that never caught up](bugs/standby-never-catches-up-over-a-short-term.md).
 
-N6 has two halves. A failover loses a slot that is read directly, with an error, as on one PostgreSQL. And a reader that does not add its new slot gets no more of the group, as after `ALTER PUBLICATION ... DROP TABLE` there:
+N6 has two halves. A failover loses a slot that is read directly, with an error, as on one PostgreSQL 15 or 16. From 17 that can be set up to keep such a slot, and cleave keeps it only for a reader that comes through a router. And a reader that does not add its new slot gets no more of the group, as after `ALTER PUBLICATION ... DROP TABLE` there:
 the operator has asked for that by `--carry-feeds`, and the events wait in the new slot. [An experiment](../experiments/limits/one_postgres.py) shows that silence, and `two-idle-readers-of-one-name-get-one-slot.py` that a late reader misses nothing. An error for that reader would also end the feed of the tables that stay.
 
 ## Failovers

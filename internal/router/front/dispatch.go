@@ -72,7 +72,8 @@ func (s *session) givesWayToChildren(r *state.Request) bool {
 
 // mayRepeat says whether a commit has lost its store, and is known to have left nothing there.
 func (s *session) mayRepeat(err error) bool {
-	return (txn.IsLost(err) || errors.Is(err, store.ErrUnreplicated)) && s.Tx.Outcome == txn.NotApplied && len(s.Pinned) == 0 && s.Death() == nil
+	lost := txn.IsLost(err) || errors.Is(err, store.ErrUnreplicated) || errors.Is(err, txn.ErrReadUnsafe)
+	return lost && s.Tx.Outcome == txn.NotApplied && len(s.Pinned) == 0 && s.Death() == nil
 }
 
 func (s *session) dispatchOnce(r *state.Request) (tag string, err error) {

@@ -2,16 +2,20 @@ package txn
 
 import (
 	"cmp"
+	"errors"
+	"fmt"
 	"slices"
 	"time"
 
-	"cleave/internal/pg/sqlstate"
 	"cleave/internal/sql/analyze"
 	"cleave/internal/store"
 )
 
 // A commit can show before it is safe: see store.State.Replicated. On one PostgreSQL, a transaction that has read it
 // commits later in the same log, and so cannot outlast it. Here a replicated write must follow the read before another store commits.
+
+// ErrReadUnsafe comes before anything is committed.
+var ErrReadUnsafe = errors.New("has lost its primary or its standbys, and perhaps a row that the transaction has read")
 
 // reads are the stores that a transaction has read.
 type reads struct {
@@ -84,8 +88,7 @@ func (tx *Tx) KeepReads(voters []*Participant) error {
 	for _, read := range tx.reads.ended {
 		at := read.on.Store
 		if !slices.ContainsFunc(voters, func(voter *Participant) bool { return voter.Store == at }) && !read.on.Keeps(tx.ctx, read.at) {
-			return cmp.Or(tx.Interruption(), error(sqlstate.Errorf(sqlstate.Retry,
-				"store %s has lost its primary or its standbys, and perhaps a row that the transaction has read", at.Name)))
+			return cmp.Or(tx.Interruption(), fmt.Errorf("store %s %w", at.Name, ErrReadUnsafe))
 		}
 	}
 	return nil

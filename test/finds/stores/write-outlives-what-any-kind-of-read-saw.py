@@ -3,7 +3,7 @@
 another store. The node then crashes. No write outlives the row, and a transaction whose read was safe before a crash still commits after it."""
 import signal
 
-from helpers import children, titled, until, whole
+from helpers import children, titled, whole
 from rig import answer, cluster, connect, send, verdict
 
 
@@ -42,10 +42,12 @@ with cluster("shared,s1,s2", nodes=1, routers=1) as c:
             if read is by_cursor:
                 app.execute("DECLARE late CURSOR FOR SELECT newest() FROM parent")
             if value:
-                beat = answer(direct, "SELECT max(beat) FROM cleave.leases")
-                until(lambda: answer(direct, "SELECT max(beat) FROM cleave.leases") != beat, 30, "no renewal")
                 doomed = [node["pid"], node["postgres_pid"]] + children(node["postgres_pid"])
                 send(titled(node["postgres_pid"], "walwriter"), signal.SIGSTOP)
+                for _ in range(3):  # so that one has followed the earlier read, and the next is far off
+                    beat = answer(direct, "SELECT max(beat) FROM cleave.leases")
+                    while answer(direct, "SELECT max(beat) FROM cleave.leases, pg_sleep(0.002)") == beat:
+                        pass
                 direct.execute("INSERT INTO parent VALUES (%s)", [n])
             app.execute(f"INSERT INTO note VALUES ({read(app, value)}); COMMIT")
         send(doomed, signal.SIGKILL)
