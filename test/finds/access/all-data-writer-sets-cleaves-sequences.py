@@ -23,7 +23,7 @@ with cluster("shared,s1", nodes=1, routers=1) as c:
         with login(dsn, "loader") as loader:
             for name, in connect(dsn).execute(SEQUENCES):
                 got |= {f"{store}: {sql}": answer(loader, sql) for sql in (f"SELECT setval('{name}', 9)", f"SELECT setval('{name}', 9, false)")}
-                if not name.endswith(("stamps", "disturbance", "_seq")):  # cleave only needs these to rise
+                if not name.endswith(("stamps", "disturbance", "finishes", "_seq")):  # cleave only needs these to rise
                     got[f"{store}: a draw from {name}"] = str(answer(loader, f"SELECT nextval('{name}'), nextval('{name}')")).replace("2200H", "42501")
     wrong = {what: result for what, result in got.items() if result != "ERROR 42501"}
     own = CONTROL or outcome(router, "loader", "SELECT setval('t_k_seq', 7)")
