@@ -18,6 +18,8 @@ One entry for each design decision: the problem, the options with their numbers,
 | [felt](felt.md) | What does a sale feel of its cold start, of new groups and of a flip? |
 | [foretold-flips](foretold-flips.md) | Why were orders slow long after a flip's stall, and what can be done before it? |
 | [crowds](crowds.md) | How does a flip get past a queue that no hold can drain? |
+| [mixed-traffic](mixed-traffic.md) | What did writes wait for in a large schema under mixed traffic? |
+| [renewals](renewals.md) | How does a slow order keep its place at a hot row? |
 | [slack](slack.md) | What if a failover falls in a flip? |
 | [catalog-pieces](catalog-pieces.md) | How does a router learn of DDL without reading the whole schema? |
 | [hidden-work](hidden-work.md) | How does a refusal get past a function's handlers, and its DDL to the other stores? |
