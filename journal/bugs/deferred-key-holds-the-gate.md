@@ -6,4 +6,4 @@
 - **Fix.** They are checked just ahead of the gate, in the same flight. Such a `SERIALIZABLE` transaction also does without a slow cut if its store is still.
 - **Test.** `TestDeferredKeyThatWaitsKeepsNobodyFromACut`, `TestSerializableSnapshotDoesWithoutACutThatCannotBeHad` and `test/finds/record/serializable-read-waits-for-anothers-deferred-key.py`.
 - **Cost.** Two more statements in such a commit's flight.
-- **Left.** A transaction with a deferred trigger, dynamic SQL or DDL still waits inside the gate.
+- **Left.** A transaction with only a deferred `UNIQUE` (`serializable-read-waits-for-a-deferred-unique.py`), or with a deferred trigger, dynamic SQL or DDL still waits inside the gate.
