@@ -48,3 +48,18 @@ The weakened tests were restored. The orphan of N12 and the fetched rows of N2 w
 Another model read the later changes, and found those tests restored. Their counter shows that the row is hot, but not that the queue grants it again after a coordinator's death; only the orders that go on show that.
 It accepted that `statements-ahead-of-their-barrier-miss-nothing` no longer demands two shortcuts that have gone. `keyword-in-the-first-store-gets-40001` is expected to fail again, since its fix was undone.
 Two scripts of open bugs had been added and taken out again, and are now back.
+
+## Differences in SQL that the manual of 43e2907f excused
+
+These outcomes were written by a model that made some of the fixes. Nobody else has checked them, unless a row above does.
+
+| Difference | Outcome |
+| --- | --- |
+| `SERIALIZABLE`, one statement's writes, or a trigger's tables in two stores; some cascades | Refused, with nothing applied. [Designs exist](still-refused.md), so no proof is claimed. `cleave check` knows only the traffic that it has seen, and misses some refusals even there. |
+| An empty direct `COPY TO`; rows streamed before a refusal; a pooled `pg_backend_pid()` | Fixed: [the first](bugs/direct-copy-of-old-store-is-silently-empty.md), [the second](bugs/long-answer-streams-before-its-refusal.md), and the third pins its connection. |
+| A batch's shared `xmin`, also under dynamic SQL | Refused, but for [one open case](bugs/query-from-a-row-keeps-a-shared-xmin.md). |
+| `ctid` and `xmin` change at a flip | Stays; see N19 above. A flip waits for a transaction that has read a `ctid`. |
+| `CACHE`d values out of order | Stays. On one PostgreSQL they are out of order between sessions. Here they can be within one too, which only a pinned connection would mend. |
+| Another violated key is reported | Stays. On one PostgreSQL the order goes by the names of internal triggers, which a dump and restore can change. |
+| Views of locks and processes; counters that start anew | Counters also start anew after a promotion or logical replication. **Open** for `pg_locks`, which shows one store. |
+| Extra `40001` from the clock, and from cascades | Fixed, but for [sales and rare keywords](bugs/keyword-in-the-first-store-gets-40001.md) and [some cascades](bugs/K66.md). |

@@ -53,7 +53,6 @@ func TestRandomStatementsOverEmptyTablesInBusyStores(t *testing.T) {
 }
 
 func TestRandomStatementsThatNameOneQueryTwice(t *testing.T) {
-	t.Parallel()
 	g := &generator{Rand: rand.New(rand.NewPCG(*firstSeed, 2))}
 	p := newPair(t, g.schema())
 	p.betweenFlips(g, *firstSeed, func() {

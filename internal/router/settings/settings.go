@@ -141,7 +141,8 @@ func (k *Keeper) Set(r *state.Request, inside func(*txn.Participant, *state.Requ
 	if r.Name == "seed" {
 		return inside(p, r)
 	}
-	if slices.ContainsFunc(queries[1:], func(q wire.Query) bool { return q.Params != nil }) { // unlike SET, an assignment takes a snapshot
+	// Unlike SET, an assignment takes a snapshot. So does pool.HideParameters, which follows RESET ALL.
+	if resets && r.Name == "" || slices.ContainsFunc(queries[1:], func(q wire.Query) bool { return q.Params != nil }) {
 		if err := k.Tx.BeforeSnapshot(p); err != nil {
 			return "", err
 		}

@@ -223,9 +223,9 @@ func (l linker) linkFunctions() {
 		l.noteSettings(row.named)
 		l.recalled.noteSource(&row.Function)
 		l.Resets = slices.Compact(slices.Sorted(slices.Values(append(l.Resets, row.Resets...))))
-		l.AsksClient = l.AsksClient || !row.Builtin && AsksClient.MatchString(row.Source)
+		l.AsksClient = l.AsksClient || row.Schema != "pg_catalog" && AsksClient.MatchString(row.Source) // which has cleave's helpers too
 		l.Notifies = l.Notifies || notifies.MatchString(row.Source)
-		l.TakesLocks = l.TakesLocks || !row.Builtin && row.Schema != "cleave" && advisory.MatchString(row.Source)
+		l.TakesLocks = l.TakesLocks || row.Schema != "pg_catalog" && row.Schema != "cleave" && advisory.MatchString(row.Source)
 	}
 	for _, row := range l.dump.Operators {
 		if f := l.functionByOID[row.Function]; f != nil {

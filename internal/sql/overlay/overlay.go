@@ -38,12 +38,13 @@ type Sources interface {
 
 type rewriter struct {
 	Sources
-	catalog  *catalog.Catalog
-	path     []string
-	mentions map[string]bool // the columns that the statement names; a star has no name
-	replaced []string        // relations
-	changed  bool
-	err      error
+	catalog    *catalog.Catalog
+	path       []string
+	mentions   map[string]bool // the columns that the statement names; a star has no name
+	replaced   []string        // relations
+	classNodes []*pg.Node      // that stand for pg_class
+	changed    bool
+	err        error
 }
 
 // Rewrite changes a statement's tree, and reports whether it had to.
@@ -72,6 +73,9 @@ func Rewrite(tree *pg.Node, path []string, cat *catalog.Catalog, from Sources) (
 		if len(ref.Fields) == 3 && slices.Contains(w.replaced, ref.Fields[1].GetString_().GetSval()) {
 			ref.Fields = ref.Fields[1:]
 		}
+	}
+	for _, query := range analyze.Find[*pg.SelectStmt](tree) {
+		w.regroup(query)
 	}
 	return w.changed, w.err
 }

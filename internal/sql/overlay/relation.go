@@ -30,6 +30,9 @@ func (w *rewriter) relation(n *pg.Node) {
 		alias := cmp.Or(named.Alias, &pg.Alias{Aliasname: rel.Name})
 		n.Node = &pg.Node_RangeSubselect{RangeSubselect: &pg.RangeSubselect{Subquery: tree, Alias: alias}}
 		w.replaced, w.changed = append(w.replaced, rel.Name), true
+		if rel.Name == "pg_class" {
+			w.classNodes = append(w.classNodes, n)
+		}
 	}
 }
 

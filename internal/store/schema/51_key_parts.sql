@@ -77,7 +77,9 @@ CREATE FUNCTION cleave.key_parts(s cleave.stand_ins, k pg_constraint) RETURNS js
 LANGUAGE sql STABLE SET search_path = pg_catalog, pg_temp AS $$
     SELECT to_jsonb(parts) || jsonb_build_object(
         'on_delete', cleave.key_action(s.id, k, true, child_matches),
-        'on_update', cleave.key_action(s.id, k, false, child_matches))
+        'on_update', cleave.key_action(s.id, k, false, child_matches),
+        'on_delete_but_gone', cleave.key_action(s.id, k, true, child_matches || not_gone),
+        'on_update_but_gone', cleave.key_action(s.id, k, false, child_matches || not_gone))
     FROM (SELECT
         s.id, to_char(s.id, 'FM000000') AS rank, s.since, quote_literal(s.name) AS name,
         k.confmatchtype = 'f' AS match_full,
@@ -87,7 +89,7 @@ LANGUAGE sql STABLE SET search_path = pg_catalog, pg_temp AS $$
         (SELECT relkind = 'p' FROM pg_class WHERE oid = k.confrelid) AS partitioned,
         (SELECT CASE WHEN relkind = 'p' THEN 'cleave.key_token(TG_TABLE_SCHEMA) || ''.'' || cleave.key_token(TG_TABLE_NAME)' ELSE '''''' END
             FROM pg_class WHERE oid = k.conrelid) AS child_partition,
-        count(*) AS width,
+        count(*) AS width, ' AND pg_catalog.concat(c.tableoid, c.ctid) OPERATOR(pg_catalog.<>) ALL (cleave_gone)' AS not_gone,
         CASE WHEN bool_and(ARRAY[child_type, parent_type] <@ '{int2,int4,int8,numeric,uuid,text,varchar,bpchar,bool}'::regtype[]::oid[])
             THEN '' ELSE 'SET DateStyle = ISO SET IntervalStyle = iso_8601 SET TimeZone = UTC SET extra_float_digits = 3 '
                 'SET bytea_output = hex SET lc_monetary = ''C'' SET array_nulls = on' END AS settings,

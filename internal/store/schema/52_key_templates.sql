@@ -416,14 +416,34 @@ BEGIN{child_guard}
 END $body$;
 
 -- Runs as the child's owner under the session's search_path. See cleave.act_on_children. The body checks that
--- the table has not changed hands.
+-- the table has not changed hands. It passes over the children that have gone since the snapshot, as key_N_referenced does.
 CREATE FUNCTION cleave.key_{id}_act(text[], text[]) RETURNS void LANGUAGE plpgsql SECURITY DEFINER AS $body$
 #variable_conflict use_column
+DECLARE
+    cleave_seen record;
+    cleave_gone pg_catalog.text[];
 BEGIN{action_guard}
     IF current_user OPERATOR(pg_catalog.<>) {actor} OR pg_catalog.row_security_active({child_name}::pg_catalog.regclass) THEN
         RAISE object_not_in_prerequisite_state USING
             MESSAGE = 'cleave.key_{id}_act no longer runs as the owner of its table, free of row security',
             HINT = 'The table or its owner was changed without a router. Repeat that change through one.';
+    ELSIF pg_catalog.current_setting('transaction_isolation') OPERATOR(pg_catalog.=) 'repeatable read' THEN
+        FOR cleave_seen IN SELECT c.tableoid AS part, c.ctid AS place FROM cleave.key_{id}_parents($1) k, {child_rows} c
+            WHERE {child_matches} AND c.xmax OPERATOR(pg_catalog.<>) '0'
+        LOOP
+            BEGIN
+                PERFORM FROM {child_rows} c WHERE c.tableoid OPERATOR(pg_catalog.=) cleave_seen.part AND c.ctid OPERATOR(pg_catalog.=) cleave_seen.place FOR NO KEY UPDATE;
+                RAISE no_data_found; -- so that the transaction keeps no subtransaction for each
+            EXCEPTION WHEN no_data_found THEN
+            WHEN serialization_failure THEN
+                cleave_gone := pg_catalog.array_append(cleave_gone, pg_catalog.concat(cleave_seen.part, cleave_seen.place));
+            END;
+        END LOOP;
+    END IF;
+    IF cleave_gone IS NOT NULL AND $2 IS NULL THEN
+        {on_delete_but_gone};
+    ELSIF cleave_gone IS NOT NULL THEN
+        {on_update_but_gone};
     ELSIF $2 IS NULL THEN
         {on_delete};
     ELSE

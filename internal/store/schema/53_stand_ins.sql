@@ -138,7 +138,8 @@ BEGIN
     END IF;
     PERFORM cleave.hush_capture(true); -- or each command would search all functions, while the key's tables are locked
     PERFORM cleave.drop_key_functions(s.id, false);
-    EXECUTE cleave.expand(cleave.key_query_template(), parts || jsonb_build_object('edition', md5(parts::text)));
+    EXECUTE cleave.expand(cleave.key_query_template(), parts || jsonb_build_object('edition',
+        md5(concat_ws(' ', parts -> 'parent_rows', parts -> 'child_rows', parts -> 'parent_matches', parts -> 'child_matches'))));
     FOREACH job IN ARRAY '{act,written,in_use,referenced,unseen,probe,pin,gone,held}'::text[] LOOP
         EXECUTE format('ALTER FUNCTION cleave.key_%s_%s OWNER TO %s', s.id, job,
             CASE WHEN job IN ('probe', 'pin', 'gone', 'held') THEN cleave.key_actor(k.confrelid) ELSE actor END);

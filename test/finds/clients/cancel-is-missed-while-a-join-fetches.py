@@ -39,7 +39,7 @@ with cluster("shared,s1", nodes=1, routers=1) as c, ThreadPoolExecutor() as pool
             client.execute("SET lock_timeout = '20s'")
             client.execute(opening)
             running = pool.submit(answer, client, sql)
-            while not running.done() and not (stands(store, "wait_event IN ('PgSleep', 'relation')") and stands(admin, f"pid = {pid} AND wait_event = 'PgSleep'")):
+            while not running.done() and not stands(store, "wait_event IN ('PgSleep', 'relation')"):
                 time.sleep(0.02)
             admin.execute(f"SELECT {'pg_cancel_backend' if CONTROL else 'stop'}({pid})")
             told = running.result()

@@ -93,12 +93,12 @@ with cluster("shared,s1", nodes=1, routers=1) as c:
         CREATE CONSTRAINT TRIGGER late AFTER INSERT ON deferred_work INITIALLY DEFERRED FOR EACH ROW EXECUTE FUNCTION late(); {LOCKING.format("fetched", "int", "NULL")};
         {LOCKING.format("refuses", "trigger", "PERFORM pg_advisory_lock(3); RAISE check_violation")}""")
     OWN, ENDED = "SELECT pg_advisory_unlock({})", "ERROR None"
-    play("shared", "failed", "CREATE TRIGGER refuses AFTER INSERT ON # EXECUTE FUNCTION refuses()", sql(INSERT), sql(OWN.format(3)), [(True,)] if CONTROL else ENDED, [(False,)])
+    play("shared", "failed", "CREATE TRIGGER refuses AFTER INSERT ON # EXECUTE FUNCTION refuses()", sql(INSERT), sql(OWN.format(3)), [(True,)], [(False,)])
     for key, before, function, after in (4, "INSERT INTO deferred_work VALUES (1)", ("late", "trigger"), "SELECT"), (5, "DECLARE c CURSOR FOR SELECT fetched()", ("fetched", "int"), "FETCH c"):
         with connect(dsn) as client, connect(dsn) as stranger:
             client.execute(f"BEGIN; {before}")
             setup.execute(LOCKING.format(*function, f"PERFORM pg_advisory_lock({key})"))
-            client.execute(f"{after}; COMMIT")
+            client.execute(f"SELECT FROM other; {after}; COMMIT")  # a backend hears of the new function as it takes a lock
             if (got := [answer(conn, OWN.format(key)) for conn in (stranger, client)]) not in ([[(False,)], [(True,)]], [[(False,)], ENDED]):
                 wrong.append(f"{before}: another session and its own unlock {got}")
     verdict(not wrong, f"in the session and in another: {wrong or 'all as on one PostgreSQL'}")

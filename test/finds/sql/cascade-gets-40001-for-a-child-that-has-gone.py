@@ -1,5 +1,4 @@
 #!/usr/bin/python3
-# Expected to fail.
 """A REPEATABLE READ delete cascades to another store although one of its children has gone since its snapshot. The control keeps the child with its parent."""
 from pair import pair
 from rig import CONTROL, connect

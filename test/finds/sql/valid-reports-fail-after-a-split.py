@@ -1,5 +1,4 @@
 #!/usr/bin/python3
-# Expected to fail.
 """Once the database is split, a query on pg_class that names reltuples and groups by c.oid gets a false 42803.
 
 Promise: T1. Cause: overlay puts a subquery, which has no primary key, in the place of pg_class. CONTROL=1 moves nothing.
