@@ -22,13 +22,14 @@ BEGIN
             WITH gone AS (DELETE FROM pg_constraint WHERE ctid = ANY ($1) RETURNING 1) SELECT 0 / (count(*) = cardinality($1))::int FROM gone $body$;
         CREATE OR REPLACE FUNCTION pg_catalog.cleave_own_method_%1$s() RETURNS bigint LANGUAGE %2$I AS %3$s;
         CREATE OR REPLACE FUNCTION pg_catalog.cleave_own_handler_%1$s() RETURNS bigint LANGUAGE sql SECURITY DEFINER RETURN CASE
-            WHEN current_setting('cleave.pooled', true) IS NOT NULL OR current_setting('application_name') ~ '^(cleave( |$)|pg_dump$)'
+            WHEN current_setting('cleave.pooled', true) IS NOT NULL OR current_setting('application_name') ~ '^(cleave(?! feed)( |$)|pg_dump$)'
                 OR current_query() IS NULL
                 OR current_query() !~* '^\s*copy\s+[^(\s]' AND EXISTS (SELECT FROM pg_get_replication_slots() WHERE active_pid = pg_backend_pid())
             THEN cleave_own_method_%1$s()
             WHEN coalesce(cleave_own_forget(cleave_own_admission()), 0) = 0 THEN cleave_own_method_%1$s() END $ddl$, method, lanname, concat_ws(', ', quote_literal(probin), quote_literal(prosrc))))
     FROM pg_am a JOIN pg_proc p ON p.oid = amhandler JOIN pg_language l ON l.oid = prolang WHERE a.oid = method;
-    INSERT INTO pg_am SELECT coalesce(min(guard)::int, 9994) - 1, 'cleave_guard_' || method, ('cleave_own_handler_' || method)::regproc, 't' FROM cleave.guard_methods;
+    INSERT INTO pg_am SELECT coalesce(min(guard)::int, 9994) - 1, 'cleave_guard_' || method, ('cleave_own_handler_' || method)::regproc, 't' FROM cleave.guard_methods
+    HAVING bool_or(original = method) IS NOT TRUE;
     PERFORM cleave.guard_sizes();
 END $$;
 
