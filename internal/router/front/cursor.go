@@ -39,11 +39,17 @@ func (s *session) declare(r *state.Request) (string, error) {
 		}
 		elsewhere := func(rel *catalog.Relation) bool { return s.Tx.View.Place(rel.Group).Store != r.RanAt.Store }
 		s.Cursors[r.Name] = state.Cursor{
-			Store: r.RanAt.Store, Held: r.Hold, Declared: s.Tx.Started, Source: r.Statement,
+			Store: r.RanAt.Store, Held: r.Hold, Binary: isBinary(r), Declared: s.Tx.Started, Source: r.Statement,
 			Fetched: slices.ContainsFunc(r.Reads, elsewhere), LoggedAt: len(s.Tx.Log), Role: s.Env.Role,
 		}
 	}
 	return tag, err
+}
+
+func isBinary(declare *state.Request) bool {
+	const option = 1          // CURSOR_OPT_BINARY
+	tree, _ := declare.Tree() // it has been parsed before
+	return tree.GetDeclareCursorStmt().GetOptions()&option != 0
 }
 
 func errCursorExists(name string) error {
@@ -106,6 +112,9 @@ func (s *session) useCursor(r *state.Request) (string, error) {
 	}
 	if err != nil {
 		return "", err
+	}
+	if r.Simple && s.Cursors[r.Name].Binary { // a Bind overrides the cursor's format
+		r.Query.ResultFormats = []int16{1}
 	}
 	defer s.Tx.Revealed(nil) // see resume
 	tag, err := s.goOn(p, source, func() (string, error) { return s.executor.RunInside(p, r) })

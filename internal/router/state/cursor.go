@@ -18,6 +18,7 @@ import (
 type Cursor struct {
 	Store    *store.Store
 	Held     bool
+	Binary   bool
 	Twice    bool              // functions have opened one of this name in another store too
 	Declared time.Time         // when its transaction started
 	Source   analyze.Statement // its DECLARE, if the client sent that
