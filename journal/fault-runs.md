@@ -1,5 +1,31 @@
 # Fault runs
 
+## The two sale days whose restores had failed (N90)
+
+`shop chaos --day --rate 24 --rounds 400 --duration 754s` ran once more with each seed, on ten cores and PostgreSQL 15. Both builds also logged the queue's stalls.
+
+| Seed, `--pairs` | Near | Faults | Flips and reversals | Points restored and right | P1-P4, P6, P7 | Result |
+| --- | --- | --- | --- | --- | --- | --- |
+| 110, 0.4 | 7e0e1c9a | 136 | 201 | 52 of 52 | Held | **Failed:** 2.26 s after a primary's clock jumped |
+| 130, 0.9 | 45f0f782 | 163 | 117 | 52 of 52 | Held | **Failed:** P5 broke with 2.12 s, and a purchase took 2.05 s as the other router restarted |
+
+Seed 110's stall was [an old password](bugs/standbys-reconnect-with-the-old-secret.md). Its record also showed [a migration that paused the sale too soon](bugs/waiting-migration-pauses-the-sale.md). Both are fixed, and neither run has been repeated since.
+
+Seed 130 shared its cores with the other run's restores, and at both of its stalls they were 91-99% busy. In the first, a reversal's hold of 367 ms and a migration of 2.9 s followed a pair of faults. In the second,
+purchases ended one at a time, 100-400 ms apart. Neither was traced further, so this run says little of P5.
+
+## A sale through the loss of primaries (N63)
+
+    shop chaos --sale --rate 500 --rounds 40 --seed 1 --pairs 0 --targets primary --duration 170s \
+        --faults kill,pause,isolate,power-loss,clock-jump,deaf,restart
+
+| On ten cores | Faults | Checkouts over 2 s | Slowest, s |
+| --- | --- | --- | --- |
+| Before [a guest could take a second row](bugs/guest-waits-for-the-batch-that-waits-for-it.md), twice | 26; 24 | 154; 303 | 2.74; 2.99 |
+| After, once | 23 | 0 | 1.86 |
+
+That is little slack. Routers have the new primary after 0.8-1.1 s, and the backlog then takes up to 0.9 s.
+
 ## The runs of 0.1.0
 
 | Runs | Commit | Faults | Cutovers | Checks, in millions | Failed runs |

@@ -8,7 +8,7 @@ These rows of the list of known bugs are neither fixed nor disproved.
 | K53-K55, K57-K59 | Stalls at full load, on busy machines and at scale | `shop chaos --sale` judges them. In one run of 50 faults at 2,000 orders/s (seed 1, disks in memory), the four power losses stalled for up to 2.01 s, and 751 checkouts took over 2 s. [One cause is fixed](bugs/failover-of-parents-store-unbatches-orders.md), and the same run then held P5, at 760f2bc. No other seed or higher rate has been run. |
 | New | In that run at 760f2bc, 5% of checkouts failed: 26,168 operations found no free connection in the load generator, and 8,766 got `40001`. | No bug was found. The generator has 432 connections for checkouts, of which about 240 are always busy, and drops what has waited 0.25 s. The 36 stalls of primaries, routers and coordinators add up to about 25 s, so they alone would drop about that many. About 1,170 of the `40001` are the probe that deletes a customer under its order. The rest are about 210 for each of those faults, which is the orders then under way. Both sums are estimates, since that run's record is gone. In two runs of 18 faults, at 60 and 300 orders/s, every checkout's `40001` came within 2.5 s of the loss of a router or a primary, and none at any other time. Those ran on six saturated cores, so they could not tell when arrivals are dropped. Both broke P5, with stalls of up to 2.7 s, and so did ac3e7d6 on the same cores, with 2.3 s. |
 | New | `TestDemo` had a stall of 2.4 s in a reversal, and a flip under faults took over 90 s. | Both were on saturated cores. The stall is not traced. The flip has [a likely cause](bugs/flip-never-ends-beside-steady-ddl.md). |
-| New | Under clocks that libfaketime made jump, a lock wait lasted 15 s, and a backup hung beside DDL for 3 minutes. One move under faults took over a minute. | Not traced. PostgreSQL's own timers seem not to have fired. A deadlock of a backup and a migration has been fixed since. |
+| New | Under clocks that libfaketime made jump, a lock wait lasted 15 s, and a backup hung beside DDL for 3 minutes. One move under faults took over a minute. | libfaketime makes PostgreSQL's timers late: on one plain server whose clock was 15 s ahead, a `lock_timeout` of 1 s took 16.0 s. It shows the true time to a signal handler that runs in `epoll_wait`. That would explain the waits, though their logs are gone. A deadlock of a backup and a migration has been fixed since. |
 | K26, K37, K38, K40, K73, K78, K83 | Suspected bugs of hot rows | [Faults were aimed at most](bugs/suspected-of-hot-rows.md), at low rates, and showed none. |
 | K8 | Five nodes, other versions, torn blocks, two lost disks | Outside tests made short fault runs with five nodes and with PostgreSQL 16 and 17, at 4c74281, and found nothing. |
 | New | `TestRouterIsReadyForAFailoverAndCostsNothingWhenIdle` once hung after its failover, on an overloaded machine. | The logs show a failover of 0.8 s and no error, and 19 more runs passed. It may have been waiting for the use of a connection that was still being warmed when its one client opened another. |
@@ -17,11 +17,9 @@ These rows of the list of known bugs are neither fixed nor disproved.
 | New | A backend that ignores `SIGTERM` should hold up a store with unlogged tables for up to 30 s, when its primary is stopped. Before, those tables were emptied after a stall of 1 s. | Read, and not reproduced. It is kept as [the price of the rows](unlogged.md). |
 | New | A stopping primary that wins its own election, because a standby is slow just then, leaves without handing over its unlogged tables. | Read, and not reproduced. |
 | New | `TestAFlipDuringABackupNeverSpoilsIt` failed once, and `TestExternalStoresUnderAFlashSale` found no free connection, with three clusters on three cores. | The first one's error was not kept, and four more runs passed. By reading, its paused backup loses the lock on DDL if the flip takes over 5 s. |
-| New | On two busy cores, where `TestChaos` cannot keep up, a checkout got `08007`: committed, with its results lost. The judge does not allow that error. | Not traced, and not seen with four cores or more. |
 | New | `TestPowerLoss` stalled for 2,063 ms after a primary's power loss, in one of four runs on eight cores, five of them busy. | Not traced, and its logs were not kept. It used to have the whole machine, so the busiest tests that judge time now get half of it. That is not shown to be the cause. |
 | New | In `core/work-that-outlasts-a-hand-over`, the case of a snapshot got `40001` in one of 16 runs on saturated cores. | The test's fault. Its backend had planned anew, and was rightly refused. With the cases started together that happened in 2 of 13 runs of twelve copies, and one at a time in none of 24. |
 | New | Two orders of 5,086 got `40001` at `COMMIT` during a reversal, and a sale day failed 1-3 of 7,400, both on four saturated cores. | The first was [a probe's bad value](bugs/bad-value-fails-later-orders.md). For the second, a ticket's patience of 1 s is the likely cause. |
-| New | In an overloaded `shop peak`, a join twice got `3B001` for the savepoint `cleave_read`. | Not traced. |
 | New | The outside audit, with 35 faults and 71 flips on a busy machine, found no anomaly, but three writes took over 2 s in a fault, and one 3.4 s. | Not traced. |
 | New | In `sale/update-waits-a-second-for-its-own-lock`, one of 1,555 orders once failed, and another took 0.65 s. | Not traced. Other clusters were using its cores. |
 | New | In `TestOverlappingFaults`, a sender that began as its machine was killed outlived it. | The test listed the processes once. It now stops them until the list is whole, and then kills them. Not reproduced, and why that sender missed its postmaster's death is not known. |
