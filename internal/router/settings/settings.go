@@ -106,7 +106,7 @@ func (k *Keeper) SetEnv(e *state.Env) {
 			k.Out.Strings('S', name, value)
 		}
 	}
-	k.Env, k.Tx.NoBarrier = e, e.NoBarrier
+	k.Env = e
 }
 
 var (

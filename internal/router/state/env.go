@@ -16,8 +16,7 @@ type Env struct {
 
 // Choices are cleave's own settings for a session.
 type Choices struct {
-	NoBarrier bool // it gives up P6 for quicker reads
-	Standby   bool // standbys answer its reads where they can
+	Standby bool // standbys answer its reads where they can
 }
 
 // TimeReading is the settings that decide what the text of a time means.

@@ -97,9 +97,8 @@ const (
 // Tx runs one transaction after another. Only Interrupt may be called from another goroutine, unless a method says more.
 type Tx struct {
 	Traits
-	View      *view.View // as of the current statement
-	NoBarrier bool       // the session has given up P6 for quicker reads
-	Outcome   Outcome    // of the current statement; it outlasts the transaction, so the session resets it
+	View    *view.View // as of the current statement
+	Outcome Outcome    // of the current statement; it outlasts the transaction, so the session resets it
 
 	interrupts
 	cluster *Cluster
