@@ -88,9 +88,19 @@ Pass 13 tried d280fe04 for about 50 minutes, and pass 14 the fixes of both, for 
 | 14 | Hot rows | 1 | 7 | 1 | 1 |
 | 14 | SQL and time | 1 | 3 | 5 | 8 |
 | 14 | Feeds, standbys and nodes | 6 | 1 | 0 | 2 likely, and 2 are gaps in one |
+| 15 | The core, with a record | 3 | 6 | 1 | |
+| 15 | Clients and feeds | 7 | 4 | 10 | 1 |
+| 15 | The operator's tools | 7 | 2 | 12 | |
+| 16 | Commits and hot rows | 1 | 0 | 5 | 4 |
+| 16 | SQL and sessions | 1 | 3 | 6 | 7 |
+| 16 | Feeds, nodes and moves | 0 | 0 | 4 | 2 |
 
 The records of pass 13 had 102 faults and 81 flips, and lost no acknowledged write. One run broke the checker's rule on a ledger's order, perhaps for equal times in the checker; that is not traced.
 In pass 14, 42 flips beside migrations and nine killed primaries lost no row, and 65,000 orders under 26 faults lost nothing.
-It did not try the fixes of barriers under concurrency, of unlogged tables or of slow disks, and ran mostly on PostgreSQL 15. Nobody from outside has tried the repairs that followed it.
+It did not try the fixes of barriers under concurrency, of unlogged tables or of slow disks, and ran mostly on PostgreSQL 15.
+
+Pass 15 tried 04ecc954 for an hour, and pass 16 its fixes, with about 25 minutes of runs and as many of reading. Neither could judge a stall, and pass 15 mostly did not ask whether an earlier fix had caused a find.
+Its record had 240,511 requests, 222 faults and 170 flips and reversals, and broke no rule on data or answers. The checker was an earlier tester's, caught five planted faults, and leaves out recovery, upgrades and access.
+On its saturated cores writes often stalled for over 2 s, once for 34 s, and four heals took over a minute. Nobody from outside has tried the repairs after 7a7672bb, beyond running their scripts again.
 
 **Every pass found new bugs, so more are to be expected.** No record of 500 faults has been made after the last fix. Nobody has tried monotonic clocks that drift.

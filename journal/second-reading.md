@@ -63,3 +63,53 @@ These outcomes were written by a model that made some of the fixes. Nobody else 
 | Another violated key is reported | Stays. On one PostgreSQL the order goes by the names of internal triggers, which a dump and restore can change. |
 | Views of locks and processes; counters that start anew | Counters also start anew after a promotion or logical replication. **Open** for `pg_locks`, which shows one store. |
 | Extra `40001` from the clock, and from cascades | Fixed, but for [sales and rare keywords](bugs/keyword-in-the-first-store-gets-40001.md) and [some cascades](bugs/K66.md). |
+
+## From 04ecc954 to dfd1a6b8
+
+Another model read these in the same way. Each rejected claim has been withdrawn, and its bug is listed as open.
+
+### Tests
+
+| Change | Verdict |
+| --- | --- |
+| Removed "Expected to fail" marks | Stricter. For the two in `sale/`, see N71 below. |
+| cut_test, row_test, machine_test, random_test, upgrade_test, hot/amendment-…, moves/fast-path-setval-… | Accepted: they only add cases. |
+| replicate/room_test | Accepted: a new signature, the same assertions, one more test. |
+| front/plan_test (`NoBarrier`), router/testdata/schema.sql and traffic | Accepted: the switch is gone, and `22P02` is still tested. |
+| front/testdata/plans | Accepted: one new step, none lost. |
+| fence/direct_test (`listing`, `mark_head`) | Accepted: the list is still exact, and both functions take no argument and pin their path. |
+| checkouts/quirks_test, quirks.txt | Accepted: views are compared too. A seed now draws other quirks, since there are more; every old one is kept. |
+| access/direct-client-passes-… | Accepted: the old case, a replayed pass and an exact count. |
+| access/index-function-… | Accepted: a refusal is the fix, and the check for a leak stays. |
+| access/pg-hba-… | Accepted: the old rule is first of twelve, judged by the server's own answer. |
+| differ/verify-finds-…, moves/nothing-is-lost-… | Stricter: the excuses are gone, and the limits are the same. |
+| teams/publication-of-all-tables-follows | Accepted: it parses the longer line, and runs all of it. |
+| test/run/main.go | Accepted: a small machine fails early, and nothing is skipped. |
+
+### Proofs
+
+| Claim | Verdict |
+| --- | --- |
+| N3, one PostgreSQL does the same | Accepted. |
+| N3, "no more is possible" | **Rejected.** It shows only that the writer cannot be held. A router could hold the read's answer until `Primary.Keeps`, as commits now do. That is costly, and not impossible. |
+| N6, a reader that adds no slot | Accepted. |
+| N6, a failover loses a directly read slot "as on one PostgreSQL" | **Rejected for 17 and later**, where a `failover` slot survives by `sync_replication_slots`. True of 15 and 16. The experiment has no such case. |
+| N18 | Accepted, as an argument. |
+| N30, and N58's archive half | Accepted. |
+| N33 | Accepted for stale reads, against an unfenced promotion. That writes are safe is by reading, and drift is untried. |
+| N47 | Accepted only because stores.md promises to survive an old copy of a disk. One PostgreSQL would serve again once the standby is back. |
+| N71, with a checkout that locks | **Rejected.** One run each, of unequal work (128 orders against 413), with no script kept. The two unmarked scripts no longer make holders, so no test has that case. It stays open. |
+
+### Second pass, 13:42, at f3bf9fe6
+
+- No further change to a test or script of 04ecc954, and no new proof.
+- Run: access/pg-hba-… and access/index-function-… both fail on 04ecc954 for their original reasons. experiments/limits/one_postgres.py passes.
+
+### Third pass, 13:45, at dfd1a6b8. Nothing later was read.
+
+| Change | Verdict |
+| --- | --- |
+| core/new-triggers-setting-… | Accepted. One case is stricter. The added `SELECT FROM other` is needed: run on plain PostgreSQL 15 with a warm backend, the old steps take no lock either. |
+| clients/cancel-is-missed-… | Accepted: the session's own connection no longer sleeps, and the verdict is the same. |
+| access/all-data-writer-… | Accepted: `finishes` is new and need only rise. Its `setval` must still be refused. |
+| router/testdata/traffic, random_test (a doubled `t.Parallel`), run/times.txt, one more mark removed | Accepted. |

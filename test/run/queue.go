@@ -14,7 +14,7 @@ import (
 
 const (
 	leastApart, mostApart = 4, 8 // cores that a test which judges time has to itself
-	busiest               = 4    // cores that such a test keeps busy, above which it gets more
+	busy, busiest         = 3, 4 // cores that such a test keeps busy, above which it gets more
 
 	lookEvery    = 250 * time.Millisecond
 	leastIdle    = 0.5 // cores that must be idle for another test to start
@@ -59,6 +59,8 @@ func newQueue(tests []test, usual times, cores []int) *queue {
 func (q *queue) needs(t test) int {
 	if q.usual.of(t).busy() > busiest {
 		return q.allApart
+	} else if q.usual.of(t).busy() > busy { // a migration doubles that for seconds
+		return q.mostApart
 	}
 	return min(max(int(math.Ceil(1.5*q.usual.of(t).busy())), leastApart), q.mostApart)
 }
