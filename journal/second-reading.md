@@ -62,7 +62,7 @@ These outcomes were written by a model that made some of the fixes. Nobody else 
 | `CACHE`d values out of order | Stays. On one PostgreSQL they are out of order between sessions. Here they can be within one too, which only a pinned connection would mend. |
 | Another violated key is reported | Stays. On one PostgreSQL the order goes by the names of internal triggers, which a dump and restore can change. |
 | Views of locks and processes; counters that start anew | Counters also start anew after a promotion or logical replication. **Open** for `pg_locks`, which shows one store. |
-| Extra `40001` from the clock, and from cascades | Fixed, but for [sales and rare keywords](bugs/keyword-in-the-first-store-gets-40001.md) and [some cascades](bugs/K66.md). |
+| Extra `40001` from the clock, and from cascades | In part. It remains for [sales, rare keywords, other stores and a crowded pool](bugs/keyword-in-the-first-store-gets-40001.md) and [some cascades](bugs/K66.md). |
 
 ## From 04ecc954 to dfd1a6b8
 
@@ -113,3 +113,6 @@ Another model read these in the same way. Each rejected claim has been withdrawn
 | clients/cancel-is-missed-… | Accepted: the session's own connection no longer sleeps, and the verdict is the same. |
 | access/all-data-writer-… | Accepted: `finishes` is new and need only rise. Its `setval` must still be refused. |
 | router/testdata/traffic, random_test (a doubled `t.Parallel`), run/times.txt, one more mark removed | Accepted. |
+
+A third model read the changes up to c60b9364. It accepted those to `cancel-is-missed-while-a-join-fetches`, `new-triggers-setting-is-lost-…` and the recorded traffic. It had a deadline and an ordering put back in two new scripts.
+It rejected giving `TestPeakDay` six cores by renewing its recorded time alone, and that was undone.

@@ -2,6 +2,7 @@
 """A direct client commits without a flush in a store of one node, whose log writer is paused. Transactions read that row in several ways, or refer to it, and write it to
 another store. The node then crashes. No write outlives the row, and a transaction whose read was safe before a crash still commits after it."""
 import signal
+import time
 
 from helpers import children, titled, whole
 from rig import answer, cluster, connect, send, verdict
@@ -45,9 +46,9 @@ with cluster("shared,s1,s2", nodes=1, routers=1) as c:
                 doomed = [node["pid"], node["postgres_pid"]] + children(node["postgres_pid"])
                 send(titled(node["postgres_pid"], "walwriter"), signal.SIGSTOP)
                 for _ in range(3):  # so that one has followed the earlier read, and the next is far off
-                    beat = answer(direct, "SELECT max(beat) FROM cleave.leases")
+                    beat, deadline = answer(direct, "SELECT max(beat) FROM cleave.leases"), time.monotonic() + 30
                     while answer(direct, "SELECT max(beat) FROM cleave.leases, pg_sleep(0.002)") == beat:
-                        pass
+                        assert time.monotonic() < deadline, "no renewal"
                 direct.execute("INSERT INTO parent VALUES (%s)", [n])
             app.execute(f"INSERT INTO note VALUES ({read(app, value)}); COMMIT")
         send(doomed, signal.SIGKILL)
