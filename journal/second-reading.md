@@ -115,4 +115,5 @@ Another model read these in the same way. Each rejected claim has been withdrawn
 | router/testdata/traffic, random_test (a doubled `t.Parallel`), run/times.txt, one more mark removed | Accepted. |
 
 A third model read the changes up to c60b9364. It accepted those to `cancel-is-missed-while-a-join-fetches`, `new-triggers-setting-is-lost-…` and the recorded traffic. It had a deadline and an ordering put back in two new scripts.
-It rejected giving `TestPeakDay` six cores by renewing its recorded time alone, and that was undone.
+It rejected giving `TestPeakDay` six cores by renewing its recorded time alone, and that was undone. A fourth, told of that and given [the trace](bugs/migration-stalls-a-busy-machine.md), accepted eight cores for all such tests.
+Its conditions are that the stall stays open, gets an expected failure, and is still run on five cores.
