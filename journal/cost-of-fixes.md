@@ -20,3 +20,15 @@ These costs were not timed. Each bug's entry has its own.
 - A child of a young parent in another store waits for a replicated write.
 - A read seldom goes to a standby beside steady writes.
 - A correlated subquery on a fetched array or `citext` parses it for each pair of rows. That made one on an enum ten times slower; the mend for enums was not timed.
+
+## The fixes up to 9a2b3c87
+
+| The same method | 43e2907f | 9a2b3c87 |
+| --- | --- | --- |
+| A day at 500 orders/s: medians; p99s, ms | 22, 22, 32; 125, 107, 133 | 23, 23, 24; 51, 52, 50 |
+| Orders at 2,000/s: the same | 30, 29, 30; 130, 158, 170 | 35, 35, 75; 82, 87, 215 |
+| Failed | None | None |
+
+Both third runs had a busy host. The sales hardly show the largest cost, which is that of [one order of commits](bugs/two-stores-show-commits-in-opposite-orders.md).
+Beside six constant scanners of their rows, on three busy cores, writers made a fifth of their commits. In an outside test, `SERIALIZABLE` after `SET LOCAL` fell from 658 to 137 a second,
+and transactions that read one store and write another halved. Each is one short run, from before the last repairs.
