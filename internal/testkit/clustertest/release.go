@@ -27,6 +27,7 @@ const (
 	ReleaseOfFormat5 = "ba62834"
 	ReleaseOfFormat6 = "43e2907"
 	ReleaseOfFormat7 = "04ecc95"
+	ReleaseOfFormat8 = "0af667e"
 )
 
 //go:embed releases
