@@ -1,9 +1,9 @@
-# Backup deadlocks with its own pg dump
+# A backup deadlocked with its own pg_dump
 
 - **Found by:** An outside test of the operator's tools, run by a model.
 - **How it showed:** Beside a `TRUNCATE` twice a second, each `cleave backup` failed after 10 s.
-- **Cause:** `pg_dump` locks the tables on its own connection, and so queues behind whoever waits for the backup's locks.
-- **Fix:** **Still open.**
-- **What failed:** Starting `pg_dump` at once, and starting over if it waited a second, never ended on a busy machine. Two designs were dropped unbuilt. A dump before the locks would give large objects and extensions' rows of another moment. A dump after the rows would need them spooled, since the schema comes first in the file.
-- **Test:** `operator/backup-deadlocks-with-its-own-pg-dump.py` is expected to fail.
-- **Cost:** None.
+- **Cause:** `pg_dump` locks the tables on its own connection, and so queued behind whoever waited for the backup's locks. So did the comparison of the stores' schemas, and the dump of a later store's large objects.
+- **Fix:** The comparison comes before the locks. If `pg_dump` waits for a second, the backup reads that store's rows into a file, passes its snapshot to a connection with no locks, and dumps again. A later store is unlocked before its dump.
+- **What failed:** Starting over if `pg_dump` waited never ended on a busy machine. A dump before the locks would give large objects of another moment. A savepoint could release the locks, but no snapshot can be exported under one.
+- **Test:** `operator/backup-deadlocks-with-its-own-pg-dump.py`, which now forces the race in both stores. Its first form, with a `TRUNCATE` twice a second, passed too.
+- **Cost:** In that case the first store's rows need room twice.

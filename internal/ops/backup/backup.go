@@ -48,16 +48,11 @@ func Write(ctx context.Context, c *config.Cluster, stores *store.Set, path strin
 		if err != nil {
 			return err
 		}
-		if err := m.take(ctx, stores); err != nil {
+		if err := m.takeAlike(ctx, stores); err != nil {
 			return err
 		}
-		for _, src := range m[1:] {
-			if err := seed.RequireFirstDescribes(ctx, stores, src.store); err != nil {
-				return fmt.Errorf("a backup would lack rows or not restore, because %w", err)
-			}
-		}
 		sum = Summary{Moment: time.Now().UTC().Truncate(time.Second), Stores: len(m)}
-		return m.write(ctx, c, out, &sum)
+		return m.write(ctx, c, out, filepath.Dir(path), &sum)
 	})
 	if err != nil {
 		return sum, err

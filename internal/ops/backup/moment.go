@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 
 	"github.com/jackc/pgx/v5"
 	"golang.org/x/sync/errgroup"
@@ -101,6 +102,26 @@ func connect(ctx context.Context, stores *store.Set) (m moment, err error) {
 	return m, nil
 }
 
+// unlock gives the tables up, and keeps the snapshot. It is for a source whose rows have been read.
+func (src *source) unlock(ctx context.Context) error {
+	var snapshot string
+	locking := src.conn
+	if err := locking.QueryRow(ctx, `SELECT pg_export_snapshot()`).Scan(&snapshot); err != nil {
+		return err
+	}
+	conn, err := src.grant.Connect(ctx)
+	if err != nil {
+		return err
+	}
+	defer func() { _ = locking.Close(ctx) }()
+	src.conn = conn
+	if _, err := conn.Exec(ctx, settingsSQL, locking.PgConn().ParameterStatus("client_encoding")); err != nil {
+		return err
+	}
+	_, err = conn.Exec(ctx, "BEGIN ISOLATION LEVEL REPEATABLE READ READ ONLY; SET TRANSACTION SNAPSHOT "+literal.Text(snapshot)+"; SET LOCAL lock_timeout = '10s'")
+	return err
+}
+
 func (m moment) encoding() string { return m[0].conn.PgConn().ParameterStatus("server_encoding") }
 
 func (m moment) close(ctx context.Context) {
@@ -120,6 +141,42 @@ func (m moment) each(work func(*source) error) error {
 		})
 	}
 	return all.Wait()
+}
+
+// takeAlike takes the snapshots of stores whose schemas agree. The comparison has connections of its own, which would queue behind
+// whoever waits for the backup's locks. So it comes first, and is repeated only if a direct client has run DDL since.
+func (m moment) takeAlike(ctx context.Context, stores *store.Set) error {
+	before, err := m.versions(ctx)
+	if err != nil {
+		return err
+	}
+	if err := m.requireAlike(ctx, stores); err != nil {
+		return err
+	}
+	if err := m.take(ctx, stores); err != nil {
+		return err
+	}
+	if after, err := m.versions(ctx); err != nil || slices.Equal(before, after) {
+		return err
+	}
+	return m.requireAlike(ctx, stores)
+}
+
+func (m moment) versions(ctx context.Context) (_ []string, err error) {
+	versions := make([]string, len(m))
+	for i, src := range m {
+		err = errors.Join(err, src.conn.QueryRow(ctx, `SELECT concat((SELECT version FROM cleave.catalog), ' ', count(*), ' ', max(at)) FROM cleave.strays`).Scan(&versions[i]))
+	}
+	return versions, err
+}
+
+func (m moment) requireAlike(ctx context.Context, stores *store.Set) error {
+	for _, src := range m[1:] {
+		if err := seed.RequireFirstDescribes(ctx, stores, src.store); err != nil {
+			return fmt.Errorf("a backup would lack rows or not restore, because %w", err)
+		}
+	}
+	return nil
 }
 
 // take takes the snapshots. The tables are locked first, so that the cut does not wait for that.

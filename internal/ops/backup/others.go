@@ -9,7 +9,6 @@ import (
 	"github.com/jackc/pgx/v5"
 
 	"cleave/internal/base/config"
-	"cleave/internal/store/pgdump"
 )
 
 // extras are what a store can have of its own beside its tables, from a direct client or a carried feed.
@@ -77,7 +76,10 @@ func (src *source) writeExtras(ctx context.Context, c *config.Cluster, out io.Wr
 	if len(own.publications) == 0 {
 		options = append(options, "--no-publications")
 	}
-	archive, err := pgdump.Take(ctx, c, src.store.Config, src.grant.Primary, src.conn, options...)
+	if err := src.unlock(ctx); err != nil { // see dumpSchema
+		return err
+	}
+	archive, err := src.dump(ctx, c, options...)
 	if err != nil {
 		return err
 	}

@@ -5,7 +5,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"io"
 	"slices"
 	"strings"
 	"time"
@@ -17,7 +16,6 @@ import (
 	"cleave/internal/move/seed"
 	"cleave/internal/pg/literal"
 	"cleave/internal/store/catalogedit"
-	"cleave/internal/store/pgdump"
 )
 
 const header = `-- cleave backup, format 1: all stores as of %s.
@@ -27,19 +25,16 @@ SET client_encoding = %s;
 SET standard_conforming_strings = on;
 `
 
-// write leaves the errors of out to its Flush.
-func (m moment) write(ctx context.Context, c *config.Cluster, out *bufio.Writer, sum *Summary) error {
+// write leaves the errors of out to its Flush. It may keep rows in dir meanwhile.
+func (m moment) write(ctx context.Context, c *config.Cluster, out *bufio.Writer, dir string, sum *Summary) error {
 	first := m[0]
 	relations, err := m.relations(ctx)
 	if err != nil {
 		return err
 	}
-	// That leaves pg_dump the schema, large objects and the data of extensions.
-	var options []string
-	for _, r := range relations {
-		options = append(options, "--exclude-table-data", r.Name)
-	}
-	archive, err := pgdump.Take(ctx, c, first.store.Config, first.grant.Primary, first.conn, options...)
+	content := &content{relations: relations, sum: sum, dir: dir}
+	defer content.close()
+	archive, err := first.dumpSchema(ctx, c, content)
 	if err != nil {
 		return err
 	}
@@ -62,7 +57,7 @@ func (m moment) write(ctx context.Context, c *config.Cluster, out *bufio.Writer,
 		return err
 	}
 	fmt.Fprint(out, emptyPath, db.mappings, db.search, db.settings)
-	if err := writeRows(ctx, out, relations, sum); err != nil {
+	if err := content.write(ctx, out); err != nil {
 		return err
 	}
 	if err := errors.Join(archive.Script(ctx, out, afterRows), m.writeOthers(ctx, c, out, sum)); err != nil {
@@ -82,24 +77,6 @@ const emptyPath = "SET search_path = '';\n"
 
 func block(format string, args ...any) string {
 	return "DO " + literal.Text(fmt.Sprintf(format, args...)) + ";\n"
-}
-
-func writeRows(ctx context.Context, out io.Writer, relations []*relation, sum *Summary) error {
-	for _, r := range relations {
-		switch r.Kind {
-		case sequence:
-			fmt.Fprint(out, r.setval())
-		case table:
-			fmt.Fprintf(out, "COPY %s %s FROM stdin;\n", r.Target, r.Columns)
-			tag, err := r.owner.conn.PgConn().CopyTo(ctx, out, fmt.Sprintf("COPY %s %s TO STDOUT", r.Name, r.Columns))
-			if err != nil {
-				return fmt.Errorf("read %s from store %s: %w", r.Name, r.owner.store.Name, err)
-			}
-			fmt.Fprint(out, "\\.\n")
-			sum.Tables, sum.Rows = sum.Tables+1, sum.Rows+tag.RowsAffected()
-		}
-	}
-	return nil
 }
 
 // filledViews returns the statements that fill the materialized views which have rows.

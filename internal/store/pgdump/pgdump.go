@@ -26,6 +26,8 @@ var (
 	ErrSetup = errors.New("cannot run pg_dump")
 	// ErrCopying reports a move into the first store that is still copying.
 	ErrCopying = errors.New("a copy into the first store must end first, because pg_dump would leave out its unbuilt indexes")
+	// ErrLocked marks a dump that tired of waiting for a table.
+	ErrLocked = errors.New("a table stayed locked")
 )
 
 // Archive is a dump in a temporary directory.
@@ -76,9 +78,9 @@ func (a *Archive) fill(ctx context.Context, c *config.Cluster, sc config.Store, 
 	if err != nil {
 		return err
 	}
-	dump := a.command(ctx, nil, "pg_dump", append(options, "--dbname", address, "--no-password", "--format=custom", "--file", a.path("archive"),
+	dump := a.command(ctx, nil, "pg_dump", append([]string{"--dbname", address, "--no-password", "--format=custom", "--file", a.path("archive"),
 		"--no-sync", "--snapshot", snapshot, "--encoding", conn.PgConn().ParameterStatus("client_encoding"),
-		"--exclude-schema=cleave", "--no-subscriptions", "--no-tablespaces", "--lock-wait-timeout=10s")...)
+		"--exclude-schema=cleave", "--no-subscriptions", "--no-tablespaces", "--lock-wait-timeout=10s"}, options...)...)
 	dump.Env = append(dump.Env, "PGPASSWORD="+password)
 	if err := run(dump); err != nil {
 		return err
@@ -204,6 +206,8 @@ func run(cmd *exec.Cmd) error {
 	}
 	if strings.Contains(stderr.String(), "version mismatch") {
 		err = fmt.Errorf("%w: set pg_bin to a PostgreSQL as new as the first store's: %w", ErrSetup, err)
+	} else if err != nil && strings.Contains(stderr.String(), "Query was: LOCK TABLE") {
+		err = fmt.Errorf("%w: %w", ErrLocked, err)
 	}
 	return err
 }

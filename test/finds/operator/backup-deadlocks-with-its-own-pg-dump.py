@@ -1,38 +1,54 @@
 #!/usr/bin/python3
-# Expected to fail, by a race.
-"""An application truncates a small staging table twice a second. `cleave backup` then waits 10 s for itself, with that table's readers and writers held up behind it, and
-fails with "canceling statement due to statement timeout". pg_dump of one PostgreSQL succeeds beside the same job. One VACUUM FULL at that moment does it too.
+"""A TRUNCATE that came to wait for `cleave backup` held up the backup's own pg_dump, which failed after 10 s.
 
-Promise: R12; recovery.md says that TRUNCATE waits, and lists when a backup fails.
-Cause: moment.take locks every table on the backup's own connection. pg_dump locks them again, later, on another, and so queues behind whoever has come to wait for the
-first. The window includes comparing the stores' schemas, and grows with the schema. --lock-wait-timeout=10s ends it, and nothing starts over.
-CONTROL=1 uses DELETE."""
-import threading
-import time
+Here one waits in each store, while the backup is stopped after its cut. Once the first is through, a flip changes the first store's
+catalog too. The backup must have the rows and large objects of its moment."""
+import os
+import signal
+import subprocess
+import tempfile
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
 
-from check_kit import SCHEMA
-from rig import CONTROL, cluster, connect, verdict
-
-done = threading.Event()
+from archive_kit import until
+from rig import PG_BIN, answer, cluster, connect, plain, verdict
 
 
-def job(conn):
-    while not done.wait(0.5):
-        conn.execute(f"{'DELETE FROM' if CONTROL else 'TRUNCATE'} staging; INSERT INTO staging VALUES (1)")
+def stopped_at(point):
+    pid = int(until(lambda: next(Path(traps).glob(f"backup.{point}.*"))).suffix[1:])
+    c.paused.append(pid)
+    until(lambda: "State:\tT" in Path(f"/proc/{pid}/status").read_text())
+    return pid
 
 
-with cluster("shared,s1", nodes=1, routers=1) as c:
-    conn = connect(c.routers()[0])
-    conn.execute(SCHEMA + "CREATE TABLE staging (n int);" + "".join(f"CREATE TABLE t{n} (id serial PRIMARY KEY, v text);" for n in range(420)))
-    c.split("g", "orders", "s1")
-    worker = threading.Thread(target=job, args=[conn], daemon=True)
-    worker.start()
-    codes = []
-    for _ in range(3):
-        began = time.monotonic()
-        backup = c("backup", c.dir / "shop.sql", check=False)
-        print(f"after {time.monotonic() - began:.1f} s:", backup.stdout, backup.stderr, flush=True)
-        codes.append(backup.returncode)
-    done.set()
-    worker.join()
-    verdict(not any(codes), f"three backups exit with {codes}")
+with tempfile.TemporaryDirectory() as traps, ThreadPoolExecutor() as beside, cluster("shared,s1", nodes=1, routers=1) as c, plain() as restored:
+    dsn = c.routers()[0]
+    connect(dsn).execute("".join(f"CREATE TABLE {t} (id int PRIMARY KEY); INSERT INTO {t} VALUES (1);" for t in ("staging", "moved", "done", "later", "parent"))
+                         + "ALTER TABLE done ADD FOREIGN KEY (id) REFERENCES parent; CREATE VIEW seen AS TABLE later")
+    connect(dsn).execute("SELECT lo_from_bytea(41, 'first')")
+    c.split("moved", "moved", "s1")
+    c.split("done", "done", "s1")
+    c("group", "create", "later", "--owner", "later", "--tables", "later")
+    c("move", "later", "--to", "s1")
+    direct = [connect(c.primary(store)["dsn"]) for store in ("shared", "s1")]
+    direct[1].execute("SELECT pg_catalog.lo_from_bytea(42, 'second')")
+
+    c.env["CLEAVE_CRASHPOINTS"] = traps
+    for point in "cut", "unlocked":
+        Path(traps, f"backup.{point}").write_text("pause")
+    backup = beside.submit(c, "backup", c.dir / "shop.sql", check=False)
+    pid = stopped_at("cut")
+    truncates = [beside.submit(answer, connect(dsn), f"TRUNCATE {t}") for t in ("staging", "moved")]
+    until(lambda: all(answer(d, "SELECT FROM pg_locks WHERE NOT granted AND mode = 'AccessExclusiveLock'") not in ([], "SELECT 0") for d in direct))
+    os.kill(pid, signal.SIGCONT)
+    until(lambda: backup.done() or not Path(traps, "backup.unlocked").exists())
+    if not backup.done():
+        stopped_at("unlocked")
+        truncates[0].result(60)
+        c("flip", "later")
+        os.kill(pid, signal.SIGCONT)
+    if backup.result().returncode:
+        verdict(False, f"the backup failed: {backup.result().stderr}")
+    subprocess.run([f"{PG_BIN}/psql", restored, "-qo", "/dev/null", "-f", c.dir / "shop.sql"], check=True)
+    got = [t.result() for t in truncates], answer(connect(restored), "SELECT *, lo_get(41), lo_get(42) FROM staging, moved, done, seen")
+    verdict(got == (["TRUNCATE TABLE"] * 2, [(1, 1, 1, 1, b"first", b"second")]), f"got {got}")
