@@ -1,5 +1,4 @@
 #!/usr/bin/python3
-# Expected to fail.
 """check and flip pass a recorded insert into a temporary table LIKE the moved one, and a temporary view of it. Both always get 0A000 afterwards.
 
 Promise: T2 and K2; sql.md, "`cleave check` blocks a move for those in the schema or in the traffic that it has seen".
