@@ -99,13 +99,13 @@ func (s *Server) holdArchiver() error {
 	return writeFile(s.path(heldNote), "")
 }
 
-// FreeArchiver lets a new primary push, once the drafts of others have been removed.
-func FreeArchiver(n config.Node, removeDrafts func() error) error {
+// FreeArchiver lets a new primary push, once no earlier one's push can spoil a file.
+func FreeArchiver(n config.Node, inherit func() error) error {
 	note := filepath.Join(n.Dir, heldNote)
 	if !exists(note) {
 		return nil
 	}
-	if err := removeDrafts(); err != nil {
+	if err := inherit(); err != nil {
 		return err
 	}
 	return os.Remove(note)

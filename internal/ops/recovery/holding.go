@@ -88,20 +88,6 @@ func (h *holding) checksum(ctx context.Context, file string) (string, error) {
 	return "", fmt.Errorf("%w %s in stanza %s", errLacks, file, h.stanza)
 }
 
-// removeDrafts removes the log's unfinished files. Whoever still has one open then writes to no purpose.
-func (h *holding) removeDrafts(ctx context.Context) error {
-	if h.folder == "" {
-		return nil
-	}
-	out, err := h.options.Run(ctx, "repo-ls", "--recurse", `--filter=(-[0-9a-f]{40}[.a-z0-9]*|\.history)\.pgbackrest\.tmp$`, h.folder)
-	for name := range strings.FieldsSeq(string(out)) {
-		if err == nil {
-			_, err = h.options.Run(ctx, "repo-rm", path.Join(h.folder, name))
-		}
-	}
-	return err
-}
-
 func (h *holding) history(ctx context.Context, timeline uint32) (_ wal.History, err error) {
 	if h.histories[timeline] != nil {
 		return h.histories[timeline], nil

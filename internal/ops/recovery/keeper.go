@@ -127,7 +127,7 @@ func (k *keeper) lead(ctx context.Context, self *node.Report) error {
 	}
 	history, held, err := k.look(ctx, self)
 	if err == nil {
-		err = postgres.FreeArchiver(k.node, func() error { return held.removeDrafts(ctx) })
+		err = postgres.FreeArchiver(k.node, func() error { return k.inherit(ctx, held.stanza, history) })
 	}
 	if err != nil {
 		return err

@@ -7,6 +7,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"hash/crc32"
 	"os"
 	"path"
 	"path/filepath"
@@ -34,6 +35,7 @@ type Point struct {
 	Spoiled string `json:"-"` // why it can no longer be restored
 
 	file    []string // what repo-get takes for it
+	roll    string   // a hash of its stanzas, from the file's name; none before store format 9
 	backups []string // for each store
 }
 
@@ -96,9 +98,10 @@ func (r Repository) files(ctx context.Context) ([]Point, error) {
 	points := []Point{}
 	for file := range strings.FieldsSeq(string(out)) {
 		_, name, _ := strings.Cut(strings.TrimSuffix(path.Base(file), r.ending()), ".")
+		name, roll, _ := strings.Cut(name, "_")
 		if at, err := time.Parse(nameLayout, name); err == nil {
 			stanza, _, _ := strings.Cut(file, "/") // which may have a passphrase of its own
-			points = append(points, Point{Name: name, Time: at, file: []string{"--stanza=" + stanza, path.Join("archive", file)}})
+			points = append(points, Point{Name: name, Time: at, roll: roll, file: []string{"--stanza=" + stanza, path.Join("archive", file)}})
 		}
 	}
 	folder := path.Join("cleave", r.name) // where store format 6 kept them
@@ -147,7 +150,11 @@ func (r Repository) put(ctx context.Context, p Point) error {
 	if err != nil {
 		return err
 	}
-	return r.push(ctx, p.Stores[0].Stanza, p.Stores[0].Segment+"."+p.Name+r.ending(), text)
+	roll := crc32.NewIEEE()
+	for _, at := range p.Stores {
+		fmt.Fprintln(roll, at.Stanza, at.System)
+	}
+	return r.push(ctx, p.Stores[0].Stanza, fmt.Sprintf("%s.%s_%08x%s", p.Stores[0].Segment, p.Name, roll.Sum32(), r.ending()), text)
 }
 
 func (r Repository) push(ctx context.Context, stanza, name string, content []byte) error {

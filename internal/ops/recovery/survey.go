@@ -84,12 +84,12 @@ func (at *Place) complete(info pgbackrest.Stanza, taken time.Time) {
 }
 
 // judge takes points in the log's order, of which the first and the last have been read. It reads few others: all the points between
-// two that restore from the same backups do so too, and all between two that lack the same file lack it.
+// two that restore from the same backups do so too, and all between two that lack the same file lack it. That takes the same stores in all.
 func (s *survey) judge(ctx context.Context, points []Point) error {
 	first, last, middle := points[0], points[len(points)-1], len(points)/2
 	if first.Spoiled == last.Spoiled && slices.Equal(first.backups, last.backups) && slices.EqualFunc(first.Stores, last.Stores, func(a, b Place) bool {
 		return a.Stanza == b.Stanza && a.Position.Timeline == b.Position.Timeline
-	}) {
+	}) && !slices.ContainsFunc(points, func(p Point) bool { return p.roll != first.roll }) {
 		for i := range points {
 			points[i].Spoiled = first.Spoiled
 		}
