@@ -5,6 +5,5 @@
 - **Cause:** No count of scans can follow those three, and the code's strings named neither the column nor its table.
 - **Fix:** The tables that such a statement reads are searched for rows that spell `xmin`, and it is held to the tables that those rows name.
 - **Cost:** A query for each such table, of its first 10,000 rows.
-- **Still open:** A text that no such row spells: one that is encoded, not yet committed, or closed to the client (`test/finds/hot/encoded-query-keeps-a-shared-xmin.py`).
-  To refuse them all would stop ordinary partition managers. A read guard on each batched table could close them, and has not been built.
+- **Later:** The search missed [a text that no such row spells](encoded-query-keeps-a-shared-xmin.md), and has been replaced.
 - **Test:** `test/finds/hot/query-from-a-row-keeps-a-shared-xmin.py`.

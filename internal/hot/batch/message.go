@@ -100,8 +100,9 @@ type Deferred struct {
 type Seen struct {
 	_           struct{} `cbor:",toarray"`
 	Store       string
-	Disturbance int64 // the last one before its first rehearsal there
-	Run         int64 // of the server that drew its ids; 0 if it has none
+	Disturbance int64    // the last one before its first rehearsal there
+	Run         int64    // of the server that drew its ids; 0 if it has none
+	Drawn       []string // the sequences that it has asked for an id in a query, and has no lock on
 }
 
 // Insert is one row.

@@ -112,7 +112,8 @@ func (sh *share) open() error {
 			sh.add(digestQuery(t), func(r wire.Result) { sh.checkDigest(t, r) })
 		}
 	}
-	disturbed := wire.Text(`SELECT * FROM cleave.disturbed_since($1, $2)`, sh.Token(), strconv.FormatInt(sh.oldestSeen(), 10))
+	disturbed := wire.Text(`SELECT * FROM cleave.disturbed_since($1, $2, $3)`, sh.Token(), strconv.FormatInt(sh.oldestSeen(), 10),
+		literal.Array(sh.sequencesOf(sh.members...)))
 	disturbed.ResultFormats = binaryFormat
 	sh.add(disturbed, sh.checkDisturbances)
 	for _, k := range sh.keys {
@@ -140,6 +141,19 @@ func (sh *share) seenBy(m *member) Seen {
 	return Seen{Disturbance: 1 << 62}
 }
 
+// sequencesOf returns those of the store's sequences that some members draw from.
+func (sh *share) sequencesOf(members ...*member) (sequences []string) {
+	for _, m := range members {
+		sequences = append(sequences, sh.seenBy(m).Drawn...)
+		for _, spec := range m.specs {
+			if spec.Store == sh.at.Name {
+				sequences = append(sequences, spec.Draws()...)
+			}
+		}
+	}
+	return sorted(sequences)
+}
+
 func (sh *share) oldestSeen() int64 {
 	oldest := int64(1 << 62)
 	for _, m := range sh.members {
@@ -160,7 +174,7 @@ func (sh *share) checkDisturbances(r wire.Result) {
 	for _, fields := range r.Rows {
 		name, number := string(fields[0]), int64(binary.BigEndian.Uint64(fields[1]))
 		for _, m := range sh.members {
-			if number > sh.seenBy(m).Disturbance && (slices.Contains(m.Rows, name) ||
+			if number > sh.seenBy(m).Disturbance && (slices.Contains(m.Rows, name) || slices.Contains(shape.Alterations(sh.sequencesOf(m)), name) ||
 				m.uses(func(spec *shape.Spec) bool { return spec.Uses(name) })) {
 				m.refuse("Another transaction has locked or emptied one of its tables, set one of their sequences, or changed the key of its row.")
 			}

@@ -79,7 +79,27 @@ func (s *Spec) Tables() (names []string) {
 
 // Uses says whether the statement writes a table, or draws from a sequence.
 func (s *Spec) Uses(name string) bool {
-	return slices.Contains(s.Sequences, name) || s.Firing() != nil && slices.Contains(s.Firing().Draws, name) || slices.Contains(s.Tables(), name)
+	return slices.Contains(s.Draws(), name) || slices.Contains(s.Tables(), name)
+}
+
+// Draws returns the sequences that its statement or its triggers draw from.
+func (s *Spec) Draws() []string {
+	if s.Firing() != nil {
+		return slices.Concat(s.Sequences, s.Firing().Draws)
+	}
+	return s.Sequences
+}
+
+// Restarted is the name under which a TRUNCATE notes that it has restarted a sequence.
+func Restarted(sequence string) string { return "restarted " + sequence }
+
+// Alterations returns the names of the disturbances that would have waited for whoever has drawn from some sequences.
+// See cleave.note_altered_sequences.
+func Alterations(sequences []string) (names []string) {
+	for _, sequence := range sequences {
+		names = append(names, "altered "+sequence, Restarted(sequence))
+	}
+	return names
 }
 
 // Field is a column or an input.

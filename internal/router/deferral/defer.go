@@ -59,11 +59,11 @@ func (d *Deferral) TryDefer(r *state.Request) (tag string, err error) {
 	if d.answering.start(); !d.studyHotUse(r) {
 		return "", nil
 	}
-	if d.use.Kind == shape.Draw {
-		return d.tryDraw(r)
-	}
 	if ok, err := d.awaitPause(r); !ok {
 		return "", err
+	}
+	if d.use.Kind == shape.Draw {
+		return d.tryDraw(r)
 	}
 	a, err := d.rehearse(r)
 	if a.obstacle == errRedefined && err == nil {

@@ -215,7 +215,7 @@ func (d *Deferral) noteSeen(seen batch.Seen, drew bool) {
 		at, d.seen = len(d.seen), append(d.seen, batch.Seen{Store: seen.Store, Disturbance: seen.Disturbance})
 	}
 	d.seen[at].Disturbance = min(d.seen[at].Disturbance, seen.Disturbance)
-	if drew && d.seen[at].Run == 0 {
+	if d.seen[at].Drawn = with(d.seen[at].Drawn, seen.Drawn...); drew && d.seen[at].Run == 0 {
 		d.seen[at].Run = seen.Run
 	}
 }

@@ -27,6 +27,9 @@ func (d *Deferral) ReadyDeferred() error {
 	for _, p := range d.Tx.Participants() {
 		d.spareReaders(p.Wrote)
 	}
+	if err := d.lockSequences(); err != nil {
+		return err
+	}
 	shared := func(item *deferred) bool { return d.Tx.HasWritten(item.at) }
 	for d.committing = true; d.broken == nil && d.Any(); {
 		if d.isRiding() && !d.keys.ChecksLate() && len(d.Pinned) == 0 {

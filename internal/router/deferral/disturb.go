@@ -40,9 +40,9 @@ func (d *Deferral) Disturb(r *state.Request) {
 	for _, rel := range slices.Concat(r.Disturbs, d.lockedOutOfSight(r)) {
 		note(rel, rel.Root.Qualified)
 	}
-	for _, rel := range r.Writes {
-		if r.Kind == analyze.DDL && rel.Kind == catalog.Sequence {
-			note(rel, rel.Qualified)
+	if r.Kind == analyze.Truncate {
+		for _, rel := range r.Sequences {
+			note(rel, shape.Restarted(rel.Qualified))
 		}
 	}
 	if u := &d.use; u.template != nil && u.ChangesKey && u.exact && d.hot.heat.Hot(u.Table.Qualified) {

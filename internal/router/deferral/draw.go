@@ -1,9 +1,13 @@
 package deferral
 
 import (
+	"slices"
+	"strconv"
+
 	"github.com/jackc/pgx/v5/pgtype"
 
 	"cleave/internal/hot/shape"
+	"cleave/internal/pg/wire"
 	"cleave/internal/router/state"
 	"cleave/internal/router/txn"
 )
@@ -32,13 +36,18 @@ func (d *Deferral) tryDraw(r *state.Request) (tag string, err error) {
 		return "", err
 	}
 	sc, obstacle := d.script(t, at, "", func(*script) error { return nil })
-	if obstacle != "" {
+	if obstacle != "" || !r.Alone && !d.enterDoor() {
 		return "", nil
 	}
 	d.use.shows = []string{t.Table.Qualified}
 	p := d.ride(at, txn.EnterQuery(t.Table.Group), d.use.query)
 	if !p.kept {
 		return "", d.Tx.Interruption()
+	}
+	if !r.Alone {
+		p.seen.Drawn = d.use.shows
+		d.noteSeen(p.seen, false)
+		d.announce(t.Table.Qualified)
 	}
 	row := p.results[1].Rows[0]
 	value := string(row[0])
@@ -51,4 +60,38 @@ func (d *Deferral) tryDraw(r *state.Request) (tag string, err error) {
 	d.Tx.Queried, r.DrawsKept = true, true
 	d.RecordStatement(r, "")
 	return "SELECT 1", nil
+}
+
+// lockSequences comes before a commit that writes. A draw in a shuttle has left no lock for ALTER SEQUENCE to wait for. Deferred
+// statements take that lock when they run, so this is for the stores that have none.
+func (d *Deferral) lockSequences() error {
+	if !d.Any() && !slices.ContainsFunc(d.Tx.Participants(), func(p *txn.Participant) bool { return p.Writer }) {
+		return nil
+	}
+	for _, seen := range d.seen {
+		if seen.Drawn == nil || d.has(func(item *deferred) bool { return item.at.Name == seen.Store }) {
+			continue
+		}
+		at, err := d.Stores.Get(seen.Store)
+		if err != nil {
+			return err
+		}
+		q := wire.Text(`SELECT cleave.require_undisturbed($1, pg_catalog.to_regclass($2), 0, NULL, $3, $4, $5)`, d.Token(), seen.Drawn[0], strconv.FormatInt(seen.Disturbance, 10))
+		p := d.Tx.Participant(at)
+		if _, err := d.Tx.Exec(p, withNames(q, seen.Drawn, nil)); err != nil {
+			return err
+		}
+		p.Locker = true
+	}
+	return nil
+}
+
+// takeDrawn returns a store's sequences that are still to be locked, to a caller that will.
+func (d *Deferral) takeDrawn(at string) (sequences []string) {
+	for i := range d.seen {
+		if d.seen[i].Store == at {
+			sequences, d.seen[i].Drawn = d.seen[i].Drawn, nil
+		}
+	}
+	return sequences
 }

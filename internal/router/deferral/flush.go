@@ -184,7 +184,7 @@ func (item *deferred) sharesCheck(other *deferred) bool {
 func (d *Deferral) undisturbed(items []*deferred) wire.Query {
 	item := items[0]
 	t, widened := item.table.Target, "false"
-	names := []string{t.Table}
+	names, sequences := []string{t.Table}, []string(nil)
 	for _, each := range items {
 		names = append(names, rowsOf(each)...)
 	}
@@ -192,12 +192,19 @@ func (d *Deferral) undisturbed(items []*deferred) wire.Query {
 		t, names = item.script.probe.Spec.Target, append(names, item.script.probe.Spec.Tables()[1:]...)
 		widened = "planned[2] OPERATOR(pg_catalog.<>) '" + strconv.Itoa(item.steps[0].Columns) + "'"
 	} else {
-		names = append(names, item.script.insertion.Spec.Sequences...)
+		sequences = item.script.insertion.Spec.Sequences
+		names = append(names, sequences...)
 	}
 	matches, from := batch.PlannedDigest(t, "$4")
 	q := wire.Text(`SELECT cleave.require_undisturbed($1, $2::pg_catalog.text::pg_catalog.regclass, $3, CASE WHEN `+widened+` THEN '' WHEN `+matches+
-		` THEN NULL ELSE $4 END, $5, $6) FROM `+from,
+		` THEN NULL ELSE $4 END, $5, $6, $7) FROM `+from,
 		d.Token(), t.Table, strconv.Itoa(t.Width), t.Digest, strconv.FormatInt(d.seenIn(item.at).Disturbance, 10))
-	q.Params, q.ParamFormats = append(q.Params, batch.ByteArrays(names)), []int16{0, 0, 0, 0, 0, pgtype.BinaryFormatCode}
+	return withNames(q, slices.Concat(sequences, d.takeDrawn(item.at.Name)), names)
+}
+
+// withNames gives a call of cleave.require_undisturbed its last two parameters.
+func withNames(q wire.Query, sequences, names []string) wire.Query {
+	q.Params = append(q.Params, []byte(literal.Array(sequences)), batch.ByteArrays(append(names, shape.Alterations(sequences)...)))
+	q.ParamFormats = append(make([]int16, len(q.Params)-1), pgtype.BinaryFormatCode)
 	return q
 }

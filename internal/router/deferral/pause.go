@@ -61,12 +61,19 @@ func (d *Deferral) altered(r *state.Request) []*catalog.Relation {
 	switch tree, _ := r.Tree(); {
 	case slices.ContainsFunc(tree.GetAlterTableStmt().GetCmds(), alters), tree.GetRenameStmt() != nil, tree.GetCreateTrigStmt() != nil:
 		return r.Writes
+	case tree.GetAlterSeqStmt() != nil:
+		draws := func(c *catalog.Column) bool {
+			return c.Default != nil && slices.ContainsFunc(c.Default.Sequences, func(s *catalog.Relation) bool { return slices.Contains(r.Writes, s) })
+		}
+		return append(d.tablesWith(draws), r.Writes...)
 	case tree.GetAlterEnumStmt() != nil:
-		return slices.DeleteFunc(slices.Clone(d.Tx.View.Catalog.Relations), func(rel *catalog.Relation) bool {
-			return !slices.ContainsFunc(rel.Columns, func(c *catalog.Column) bool { return c.Category == "E" })
-		})
+		return d.tablesWith(func(c *catalog.Column) bool { return c.Category == "E" })
 	}
 	return nil
+}
+
+func (d *Deferral) tablesWith(column func(*catalog.Column) bool) []*catalog.Relation {
+	return slices.DeleteFunc(slices.Clone(d.Tx.View.Catalog.Relations), func(rel *catalog.Relation) bool { return !slices.ContainsFunc(rel.Columns, column) })
 }
 
 // ProlongPause returns the end of the transaction's pause, which is to last until all routers know of its schema change.

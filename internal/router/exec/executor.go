@@ -33,12 +33,13 @@ type Executor struct {
 	lanes      *store.ByStore[carpool.Lane]
 
 	// These last as long as a transaction.
-	conns     state.ByStore[connNotes]
-	unchecked []unchecked
-	portals   map[string]*lockingPortal
-	shown     shown
-	scans     *scans   // of the statement that is on its way
-	signals   []string // that a statement has left to the router
+	conns       state.ByStore[connNotes]
+	unchecked   []unchecked
+	portals     map[string]*lockingPortal
+	shown       shown
+	scans       *scans   // of the statement that is on its way
+	failedScans *scans   // of the last, if it has failed
+	signals     []string // that a statement has left to the router
 
 	lastPoint time.Time // when its last read by key beside a sale ended
 }
@@ -95,7 +96,7 @@ func (x *Executor) Dropped(p *txn.Participant) {
 func (x *Executor) End(bool) {
 	x.reviewUnchecked()
 	x.conns.Clear()
-	x.portals, x.shown, x.signals, x.scans = nil, shown{}, nil, nil
+	x.portals, x.shown, x.signals, x.scans, x.failedScans = nil, shown{}, nil, nil, nil
 }
 
 // OwnSavepoints counts those that the router has made for itself in a participant.

@@ -13,6 +13,7 @@ import (
 	"cleave/internal/router/state"
 	"cleave/internal/router/strategy"
 	"cleave/internal/router/txn"
+	"cleave/internal/router/versions"
 	"cleave/internal/router/view"
 	"cleave/internal/sql/analyze"
 	"cleave/internal/store"
@@ -229,6 +230,11 @@ func (x *Executor) noteLasting(p *txn.Participant, r *state.Request) {
 }
 
 func (x *Executor) queueStatement(p *txn.Participant, r *state.Request) error {
+	if r.Hold && x.computesSQL(p, r) {
+		if err := x.excludeBatches(p, versions.UntilCommit); err != nil {
+			return err
+		}
+	}
 	x.QueueAhead(p, r)
 	if x.queueDecoys(p, r); r.InOrder != nil {
 		if err := x.bindInOrder(p, r); err != nil {
@@ -272,6 +278,12 @@ func (x *Executor) runAlone(p *txn.Participant, r *state.Request) (string, error
 func (x *Executor) RunSelfCommitting(p *txn.Participant, r *state.Request) (tag string, err error) {
 	run := func() (err error) {
 		defer sequences.ForgetRecallable(p, r)
+		if r.Commits && x.computesSQL(p, r) {
+			defer admitBatches(p)
+			if err := x.excludeBatches(p, versions.UntilAdmitted); err != nil {
+				return err
+			}
+		}
 		x.QueueAhead(p, r)
 		if x.queueDecoys(p, r); r.Commits { // from PostgreSQL 18, a procedure can commit only if it comes first in its pipeline
 			if _, err := x.Tx.Send(p, nil); err != nil {
@@ -331,7 +343,7 @@ func (x *Executor) Resume(p *txn.Participant, portal wire.Portal) (string, error
 	p.Conn().QueueSync()
 	tag, err := x.relay.receive(p, &state.Request{})
 	if err != nil {
-		return "", err
+		return "", x.ConfirmFailure(err)
 	}
 	x.Tx.Revealed(nil) // a portal that locks rows, or calls functions, sees past its snapshot
 	if err := x.ExcludeForPortal(portal.Name); err != nil {

@@ -2,7 +2,6 @@ package exec
 
 import (
 	"errors"
-	"slices"
 	"strconv"
 
 	"github.com/jackc/pgx/v5/pgconn"
@@ -73,11 +72,9 @@ func (x *Executor) watchingScans(p *txn.Participant, fire func() error) error {
 	if err != nil {
 		return err
 	}
-	if err := fire(); err != nil {
-		return err
-	}
+	err = fire()
 	x.scans = &scans{in: p, before: before[0]}
-	return x.confirmScans(nil)
+	return x.ConfirmFailure(x.confirmScans(err))
 }
 
 // confirmScans takes the outcome of the statement.
@@ -86,7 +83,8 @@ func (x *Executor) confirmScans(err error) error {
 	if x.scans = nil; s == nil {
 		return err
 	} else if err != nil {
-		return x.confirmError(s, err)
+		x.failedScans = s
+		return err
 	}
 	if s.after.Tag == "" {
 		results, err := x.Tx.Exec(s.in, countScans)
@@ -95,6 +93,10 @@ func (x *Executor) confirmScans(err error) error {
 		}
 		s.after = results[0]
 	}
+	return x.claimScanned(s)
+}
+
+func (x *Executor) claimScanned(s *scans) error {
 	earlier := map[string][2]int{}
 	for _, row := range s.before.Rows {
 		earlier[string(row[0])] = countsOf(row)
@@ -108,26 +110,6 @@ func (x *Executor) confirmScans(err error) error {
 		}
 	}
 	return nil
-}
-
-// confirmError is for a statement whose counts can no longer be had. An error that its code raises, or that comes of a value, could rest on
-// the xmin of any table that the code names.
-func (x *Executor) confirmError(s *scans, err error) error {
-	if s.of == nil || !sqlstate.IsRefusal(err) || slices.Contains([]string{"0A", "23", "42"}, sqlstate.Of(err)[:2]) {
-		return err
-	}
-	cat, texts := x.Tx.View.Catalog, append(analyze.Strings(s.of.Query.SQL), x.rowsNamingXmin(s.of)...)
-	for _, name := range s.of.Stored {
-		for _, f := range cat.FunctionsNamed(name) {
-			texts = append(texts, analyze.Strings(f.Source)...)
-		}
-	}
-	for _, table := range slices.DeleteFunc(analyze.TablesNamedIn(cat, texts...), x.Versions.Exempts) {
-		if refusal := x.claim(s.in.Store, table, versions.Seen.Once(true), sharedXmin); refusal != nil {
-			return explainComputed(refusal)
-		}
-	}
-	return err
 }
 
 func countsOf(row [][]byte) (counts [2]int) {

@@ -34,11 +34,7 @@ func (x *Executor) GuardXmin(r *state.Request) error {
 		return err
 	}
 	tables, hidden := slices.Clone(r.State.Xmin), r.State.HidesXmin
-	texts := passingXmin(r)
-	if r.State.ComputesSQL && (r.Commits || r.Hold) {
-		texts = append(texts, x.rowsNamingXmin(r)...)
-	}
-	if texts != nil {
+	if texts := passingXmin(r); texts != nil {
 		tables, hidden = slices.Concat(tables, r.Reads, r.Writes, analyze.TablesNamedIn(x.Tx.View.Catalog, texts...)), true
 	}
 	var elsewhere []*store.Store

@@ -136,7 +136,7 @@ func (s *session) answerOrQueue(r *state.Request) (string, error) {
 func (s *session) follow(r *state.Request) (string, error) {
 	before := s.Env
 	tag, err := s.executor.Vouching(r, func() (string, error) { return s.executor.Retry(r, s.takeSteps, s.perform) })
-	if err == nil {
+	if err = s.executor.ConfirmFailure(err); err == nil {
 		err = s.Retime(r, before)
 	}
 	if err == nil {

@@ -15,7 +15,15 @@ CREATE FUNCTION cleave.disturb(names bytea[]) RETURNS void LANGUAGE sql SET sear
     INSERT INTO cleave.disturbances SELECT name, nextval('cleave.disturbance') FROM (SELECT DISTINCT unnest(names) ORDER BY 1) n (name)
     ON CONFLICT (name) DO UPDATE SET number = greatest(disturbances.number, excluded.number), made = excluded.made;
 $$;
-REVOKE ALL ON FUNCTION cleave.disturb FROM PUBLIC;
+
+-- Follows DDL, from any client and in its transaction. Nothing else writes these names, so no note from outside waits for that.
+CREATE FUNCTION cleave.note_altered_sequences() RETURNS void LANGUAGE sql SET search_path = pg_catalog, pg_temp SET quote_all_identifiers = off AS $$
+    INSERT INTO cleave.disturbances SELECT convert_to(format('altered %s.%I', relnamespace::regnamespace, relname), 'UTF8'), nextval('cleave.disturbance')
+    FROM pg_class WHERE relkind = 'S' AND relpersistence <> 't' AND oid = ANY (ARRAY(
+        SELECT relation FROM pg_locks WHERE pid = pg_backend_pid() AND mode IN ('ShareRowExclusiveLock', 'AccessExclusiveLock')))
+    ON CONFLICT (name) DO UPDATE SET number = excluded.number, made = excluded.made;
+$$;
+REVOKE ALL ON FUNCTION cleave.disturb, cleave.note_altered_sequences FROM PUBLIC;
 
 -- The tables that this transaction has shut to writers.
 CREATE FUNCTION cleave.shut_tables() RETURNS TABLE (schema name, name name) LANGUAGE sql SET search_path = pg_catalog, pg_temp AS $$
@@ -45,11 +53,17 @@ BEGIN
     RETURN cleave.last_disturbance();
 END $$;
 
-CREATE FUNCTION cleave.disturbed_since(token text, seen bigint) RETURNS TABLE (name bytea, number bigint) LANGUAGE plpgsql
+-- It first takes the locks that draws from some sequences would have, so an ALTER SEQUENCE either shows here or waits for the commit.
+CREATE FUNCTION cleave.disturbed_since(token text, seen bigint, sequences text[]) RETURNS TABLE (name bytea, number bigint) LANGUAGE plpgsql
 SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
+DECLARE
+    unused   text := cleave.require_token(token);
+    sequence text;
 BEGIN
+    FOREACH sequence IN ARRAY sequences LOOP
+        unused := pg_sequence_last_value(to_regclass(sequence));
+    END LOOP;
     IF pg_sequence_last_value('cleave.disturbance') > seen THEN
-        PERFORM cleave.require_token(token);
         RETURN QUERY SELECT d.name, d.number FROM cleave.disturbances d WHERE d.number > seen;
     END IF;
 END $$;
@@ -235,10 +249,10 @@ BEGIN
 END $$;
 
 -- Follows deferred statements that have run in their own transaction after all. A digest that is known to match is null.
-CREATE FUNCTION cleave.require_undisturbed(token text, relation regclass, width int, digest text, seen bigint, names bytea[])
+CREATE FUNCTION cleave.require_undisturbed(token text, relation regclass, width int, digest text, seen bigint, sequences text[], names bytea[])
 RETURNS void LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
 BEGIN
-    IF digest IS NOT NULL AND cleave.table_digest(relation, width) <> digest OR EXISTS (SELECT FROM cleave.disturbed_since(token, seen) WHERE name = ANY (names)) THEN
+    IF digest IS NOT NULL AND cleave.table_digest(relation, width) <> digest OR EXISTS (SELECT FROM cleave.disturbed_since(token, seen, sequences) WHERE name = ANY (names)) THEN
         RAISE serialization_failure USING MESSAGE = 'could not serialize access due to concurrent update',
             DETAIL = format('Another transaction has changed, locked or emptied %s, or set one of its sequences.', relation),
             HINT = 'Nothing was applied. Run the transaction again.';

@@ -7,10 +7,12 @@ CREATE TABLE cleave.xmin_claims (
 );
 
 -- It always writes, so its answer is durable. A table that is not committed yet has no rows to go wrong.
+-- A table's first batch gets no answer while a statement runs that could read any xmin unchecked. See versions.UntilCommit.
 CREATE FUNCTION cleave.claim_xmin(name text, wanted text, rival text, overriding boolean) RETURNS boolean LANGUAGE sql SET search_path = pg_catalog, pg_temp AS $$
     INSERT INTO cleave.xmin_claims AS held SELECT relation, least(wanted, rival), wanted FROM to_regclass(name) relation WHERE relation IS NOT NULL
+        AND (wanted <> 'batched' OR overriding OR NOT EXISTS (SELECT FROM pg_locks WHERE (locktype, classid, objsubid) = ('advisory', 1668050476, 2)))
     ON CONFLICT (relation, pair) DO UPDATE SET use = CASE WHEN overriding THEN wanted ELSE held.use END;
-    SELECT NOT EXISTS (SELECT FROM cleave.xmin_claims WHERE relation = to_regclass(name) AND use = rival);
+    SELECT to_regclass(name) IS NULL OR (SELECT use = wanted FROM cleave.xmin_claims WHERE (relation, pair) = (to_regclass(name), least(wanted, rival)));
 $$;
 
 -- Goes around xmin outside the first store, once the client has been told its transaction's id.

@@ -1,0 +1,1 @@
+DROP FUNCTION IF EXISTS cleave.disturbed_since, cleave.require_undisturbed;
