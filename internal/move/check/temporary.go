@@ -5,20 +5,29 @@ import (
 
 	pg "github.com/pganalyze/pg_query_go/v6"
 
+	"cleave/internal/move/traffic"
 	"cleave/internal/sql/analyze"
 	"cleave/internal/sql/catalog"
 )
 
 const includingDefaults = 1 << 3 // PostgreSQL's CREATE_TABLE_LIKE_DEFAULTS
 
-// tiesTemporary says whether a statement makes a temporary relation that uses the group whenever it is used itself.
+// judgeDefinition finds a temporary relation that uses the group whenever it is used itself.
 // Later statements name only that relation, which is in no catalog.
-func (m *move) tiesTemporary(s analyze.Statement) bool {
-	if !s.Temp || s.Kind != analyze.DDL {
-		return false
+func (m *move) judgeDefinition(seen traffic.Seen) Finding {
+	s, revived := m.revive(seen.Pattern)
+	if !revived || m.target.Index == 0 || !m.reachesGroup(m.definedBy(s), nil) {
+		return Finding{}
 	}
+	return Finding{
+		Verdict: BlocksFlip, Kind: "statement", Subject: seen.Shape, headline: analyze.Abridge(seen.Shape, longestHeadline), refused: true,
+		Detail: "A temporary view cannot read a table that has moved, and a temporary table's default cannot draw from its sequence.",
+		Action: "Use WITH in place of the view, or leave out INCLUDING DEFAULTS, unless every insert gives its own ids.",
+	}
+}
+
+func (m *move) definedBy(s analyze.Statement) (used []*catalog.Relation) {
 	tree, _ := s.Tree() // it has been parsed before
-	var used []*catalog.Relation
 	if tree.GetViewStmt() != nil {
 		used = s.Writes
 	}
@@ -33,7 +42,7 @@ func (m *move) tiesTemporary(s analyze.Statement) bool {
 			}
 		}
 	}
-	return m.reachesGroup(used, nil)
+	return used
 }
 
 func (m *move) reachesGroup(relations, through []*catalog.Relation) bool {

@@ -23,14 +23,20 @@ func (m *move) checkTraffic(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	definitions, err := traffic.LoadDefinitions(ctx, m.stores)
+	if err != nil {
+		return err
+	}
 	ask := newPlanners(m.stores)
 	defer ask.close(ctx)
 	index := map[[4]string]int{}
-	for _, s := range seen {
+	for _, s := range slices.Concat(seen, definitions) {
 		var f Finding
 		switch {
 		case s.Dropped:
 			f = Finding{Verdict: Costs, Kind: "traffic", Subject: "of too many shapes", Detail: "Routers could not record it all, so this report may miss some."}
+		case s.Defines:
+			f = m.judgeDefinition(s)
 		case s.Shape == "":
 			f = m.judgeTransaction(s.Pattern)
 		default:
@@ -129,9 +135,6 @@ func (m *move) judgeAlone(seen traffic.Seen, s analyze.Statement) (Finding, bool
 		f.Detail = "It truncates a parent with its moving child, which is refused while the parent's store keeps a copy of that child."
 		f.Action = "Use DELETE, or flip with --force and finish the move before it next runs."
 	case s.Plan == nil || m.target.Index == 0 || seen.Count < habitual:
-	case m.tiesTemporary(s):
-		f.Detail = "A temporary view cannot read a table that has moved, and a temporary table's default cannot draw from its sequence."
-		f.Action = "Use WITH in place of the view, or leave out INCLUDING DEFAULTS. If every insert gives its own ids, flip with --force."
 	case s.SequenceList:
 		f.Detail, f.Action = "It reads the values of all sequences, which is refused once the database is split.", "Select last_value from each sequence itself."
 	case s.State.HiddenFact != "" && s.State.HiddenFact != analyze.Populated:

@@ -108,6 +108,15 @@ func (r *Recorder) Statement(tx *Transaction, application string, s analyze.Stat
 	return first
 }
 
+// Definition counts DDL that has made a temporary relation, if it names a permanent one.
+func (r *Recorder) Definition(application string, s analyze.Statement) {
+	if s.Temp && len(s.Writes) > 0 {
+		r.count(key{application: application, plan: s.Plan}, func() Pattern {
+			return Pattern{Shape: shapeOf(s.Plan), Specimen: specimenOf(s), Path: s.Path, Defines: true}
+		})
+	}
+}
+
 func shapeOf(plan *analyze.Plan) string {
 	return strings.ToValidUTF8(analyze.Abridge(plan.Shape, maxShape), "?")
 }

@@ -33,6 +33,7 @@ type Pattern struct {
 	Temporary    bool `json:"temporary,omitempty"` // the transaction uses temporary objects
 	Permanent    bool `json:"permanent,omitempty"` // the statement names tables that the catalog lacked, and no temporary one
 	AsksID       bool `json:"asks_id,omitempty"`   // the transaction takes its id, or some such number, from the first store
+	Defines      bool `json:"defines,omitempty"`   // the statement defines a temporary relation by permanent ones
 	Dropped      bool `json:"dropped,omitempty"`   // stands for all that a full router could not record
 
 	Hot *Hot `json:"hot,omitempty"` // with Shape, and with the Writes of its transaction
@@ -58,9 +59,14 @@ func (s Seen) PerSecond() float64 { return float64(s.Count) / max(s.Last.Sub(s.F
 // HasRate says whether the pattern has been in use for so long that the routers' unsaved counts hardly matter.
 func (s Seen) HasRate() bool { return s.Last.Sub(s.First) >= 5*tickEvery }
 
-// Load returns the patterns seen lately, the most frequent first, without those of hot rows.
+// Load returns the patterns seen lately, the most frequent first, without those of hot rows and definitions.
 func Load(ctx context.Context, stores *store.Set) ([]Seen, error) {
-	return load(ctx, stores, `NOT pattern ? 'hot'`, Keep)
+	return load(ctx, stores, `NOT pattern ?| '{hot,defines}'`, Keep)
+}
+
+// LoadDefinitions returns the statements that have lately defined temporary relations by permanent ones.
+func LoadDefinitions(ctx context.Context, stores *store.Set) ([]Seen, error) {
+	return load(ctx, stores, `pattern ? 'defines'`, Keep)
 }
 
 func load(ctx context.Context, stores *store.Set, condition string, within time.Duration) ([]Seen, error) {

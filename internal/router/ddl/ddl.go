@@ -154,6 +154,7 @@ func (d *Runner) changeTemporary(r *state.Request) (string, error) {
 	if err = d.Tx.Confirm(run, err); err != nil {
 		return "", err
 	}
+	d.Traffic.Definition(d.Application(), r.Statement)
 	return tag, d.NoteTemporary(r)
 }
 

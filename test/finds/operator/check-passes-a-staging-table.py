@@ -7,4 +7,5 @@ CONTROL=1 withholds the flip."""
 from check_kit import judge
 
 judge([["CREATE TEMP TABLE stage (LIKE orders INCLUDING DEFAULTS)", "INSERT INTO stage (customer) VALUES (1)"],
-       ["CREATE TEMP VIEW mine AS SELECT * FROM orders", "SELECT count(*) FROM mine"]])
+       ["CREATE TEMP VIEW mine AS SELECT * FROM orders", "SELECT count(*) FROM mine"]],
+      harmless=["CREATE TEMP TABLE bare (LIKE orders)", "CREATE TEMP VIEW theirs AS SELECT * FROM customers"])

@@ -11,11 +11,11 @@ SCHEMA = """CREATE TABLE customers (id serial PRIMARY KEY, profile json DEFAULT 
     CREATE TABLE orders (id serial PRIMARY KEY, customer int, number int); INSERT INTO orders (customer) VALUES (1);"""
 
 
-def judge(sessions, schema=""):
-    """Each session is a list of statements. The table orders moves."""
+def judge(sessions, schema="", harmless=()):
+    """Each session is a list of statements. The table orders moves. The harmless statements run too, and must not be named."""
     def failing():
         failed = []
-        for statements in sessions:
+        for statements in [*sessions, harmless]:
             with connect(dsn, application_name="web") as conn:
                 failed += [sql for sql in statements if str(answer(conn, sql)).startswith("ERROR")][:1]
         return failed
@@ -31,6 +31,6 @@ def judge(sessions, schema=""):
             print(done.stdout)
             if done.returncode:
                 blockers = done.stdout.count("--forget-traffic")
-                verdict(command[0] == "check" and blockers >= len(sessions), f"{command[0]} is refused for {blockers} of {len(sessions)} uses")
+                verdict(command[0] == "check" and blockers >= len(sessions) and not any(sql in done.stdout for sql in harmless), f"{command[0]} is refused for {blockers} of {len(sessions)} uses")
         failed = failing() and failing()
         verdict(not failed, f"check let the flip through, and these recorded statements now fail: {failed}")
