@@ -24,4 +24,4 @@ These rows of the list of known bugs are neither fixed nor disproved.
 | New | In `sale/update-waits-a-second-for-its-own-lock`, one of 1,555 orders once failed, and another took 0.65 s. | Not traced. Other clusters were using its cores. |
 | New | In `TestOverlappingFaults`, a sender that began as its machine was killed outlived it. | The test listed the processes once. It now stops them until the list is whole, and then kills them. Not reproduced, and why that sender missed its postmaster's death is not known. |
 | N94 | `TestEveryPairOfOperationsAtOnce` failed once, and its reason was not kept. | Not traced. It passed six times in a row on three saturated cores, and in the whole suite. |
-| New | In three minutes of the outside audit at 716f633e, which found no anomaly, one pipelined insert got `42703` for a column that a migration had just dropped. Three writes took over 2 s in a fault, on a busy machine. | Not traced. |
+| New | In three minutes of the outside audit at 716f633e, which found no anomaly, three writes took over 2 s in a fault, on a busy machine. | Not traced. Its one `42703` [has been fixed](bugs/pipelined-insert-names-a-dropped-column.md). |

@@ -4,6 +4,6 @@
 - **How it showed.** JDBC's `getTableName` was empty.
 - **Cause.** The home's tables are subqueries over arrays.
 - **Fix.** The router writes each result's table and column into the description.
-- **Left.** By reading, not in `RETURNING`, a cursor's `FETCH`, or behind a `*` over a function or a temporary table.
+- **Later.** [Other statements](returned-columns-lose-their-tables.md).
 - **Test.** `test/finds/sql/joined-columns-lose-their-tables.py`.
 - **Cost.** None.

@@ -36,8 +36,9 @@ type plan struct {
 	enough    *statement              // tells whether they were enough
 	setters   []statement             // of the settings that the final statement reads
 	final     statement
-	fallible  bool        // a fetch may have a filter that isFallible
-	steady    *steadiness // nil if no policy needs it
+	origins   []wire.Origin // of its results, unless they depend on the session
+	fallible  bool          // a fetch may have a filter that isFallible
+	steady    *steadiness   // nil if no policy needs it
 
 	// For doing without a cut.
 	harmless  bool              // see isHarmless
@@ -157,6 +158,11 @@ func compile(ctx context.Context, r *Request, learnt lessons) (*plan, error) {
 	if c.Optimistic != nil && !c.mayBeOptimistic() {
 		p.misses.Store(maxMisses)
 		return p, nil
+	}
+	if !r.mayUseTemporary() {
+		if p.origins, err = r.origins(ctx); err != nil {
+			return nil, err
+		}
 	}
 	identified := slices.DeleteFunc(slices.Clone(c.scans), func(s *scan) bool { return c.Optimistic == nil && (c.Cut == nil && s.top == nil || !s.live) })
 	if err := c.findAnonymous(ctx, identified...); err != nil {

@@ -66,7 +66,7 @@ func (c *compiler) writeFinal(p *plan) {
 		return
 	}
 	p.final = c.statement(sql, slots...)
-	p.final.types, p.final.origins = c.paramOIDs, c.origins()
+	p.final.types = c.paramOIDs
 	c.checkAtHome(sql, p.home)
 	c.writeEnough(p, source, &slots)
 	p.admit, p.alike = c.checks, c.alike
@@ -107,16 +107,6 @@ func (c *compiler) castOwnTypes() {
 		c.fail(err)
 		return cast
 	})
-}
-
-// origins returns the tables and columns that a select's results come from, as far as their places are known.
-func (c *compiler) origins() (origins []wire.Origin) {
-	for _, g := range c.groupings {
-		for i := 0; g.stmt == c.tree.GetSelectStmt() && i < len(g.columns) && !g.columns[i].many; i++ {
-			origins = append(origins, g.columns[i].shows)
-		}
-	}
-	return origins
 }
 
 func (c *compiler) replace(s *scan, source arraySource) {

@@ -201,7 +201,7 @@ func (c *compiler) newScan(node *pg.Node, table *catalog.Relation, store int) *i
 	var columns []column
 	for _, col := range table.Columns {
 		o := origin{s, col}
-		columns = append(columns, column{name: col.Name, shows: wire.Origin{Table: table.OID, Column: col.Number}, source: &o, targets: []origin{o}, onUse: func() { s.used[col] = true }})
+		columns = append(columns, column{name: col.Name, source: &o, targets: []origin{o}, onUse: func() { s.used[col] = true }})
 	}
 	it := newItem(s.name, renamed(columns, n.Alias.GetColnames()))
 	it.scan, it.scans, s.item = s, []*scan{s}, it
@@ -259,7 +259,7 @@ func (c *compiler) inline(s *scope, node *pg.Node, view *catalog.Relation, reads
 
 	columns := renamed(c.query(&scope{views: append(slices.Clip(s.views), view)}, query, nil), aliases)[:len(aliases)]
 	for i, col := range view.Columns {
-		columns[i].shows, columns[i].onUse = wire.Origin{Table: view.OID, Column: col.Number}, func() { use.used[col] = true }
+		columns[i].onUse = func() { use.used[col] = true }
 	}
 	if c.within == nil {
 		c.checkImpliedOperators(view, query, c.scans[first:], c.path)

@@ -66,6 +66,8 @@ type Request struct {
 
 	// AskOfView, if set, takes the place of Stores.Exec for what any store can tell of a view, by locking all its tables.
 	AskOfView func(ctx context.Context, store int, queries ...wire.Query) ([]wire.Result, error)
+	// Origins, if set, describes a query, and returns the tables and columns of its results as clients know them.
+	Origins func(ctx context.Context, store int, q wire.Query) ([]wire.Origin, error)
 	// Mark comes before fetches whose error MayBeNeedless. With throughout, the final statement's may be IsUnsteady too.
 	Mark func(throughout bool)
 	// Careful follows such an error of a fetch, and Unsteady counts those of the final statement.
@@ -105,6 +107,12 @@ func Rewrite(ctx context.Context, r Request) (home int, q wire.Query, err error)
 			return 0, q, r.explainDrift(err)
 		}
 	}
+	var ownOrigins []wire.Origin
+	if r.mayUseTemporary() {
+		if ownOrigins, err = general.origins(ctx); err != nil {
+			return 0, q, r.explainDrift(withoutPosition(err))
+		}
+	}
 	var learnt lessons
 	for {
 		if p == nil || learnt != nil || !p.suits(&general) {
@@ -130,6 +138,9 @@ func Rewrite(ctx context.Context, r Request) (home int, q wire.Query, err error)
 		}
 		if code := sqlstate.Of(err); code == sqlstate.TooLarge || code == sqlstate.InsufficientPrivilege {
 			plans.Remove(key) // another order of fetches may suit these parameters, or another plan the role
+		}
+		if ownOrigins != nil {
+			q.Origins = ownOrigins
 		}
 		return home, q, withoutPosition(err)
 	}

@@ -104,7 +104,7 @@ func (p *plan) run(ctx context.Context, req *Request) (home int, _ wire.Query, _
 
 func (r *runner) final(p *plan) wire.Query {
 	final := r.bind(p.final, nil)
-	if final.ResultFormats, final.Origins = r.Query.ResultFormats, p.final.origins; p.setters != nil {
+	if final.ResultFormats, final.Origins = r.Query.ResultFormats, p.origins; p.setters != nil {
 		final = wire.Query{SQL: final.SQL, Once: true}
 	}
 	return final

@@ -6,7 +6,6 @@ import (
 
 	pg "github.com/pganalyze/pg_query_go/v6"
 
-	"cleave/internal/pg/wire"
 	"cleave/internal/sql/catalog"
 )
 
@@ -22,7 +21,6 @@ type column struct {
 	many  bool   // stands for any number of unknown columns
 	item  *item  // the table or subquery that has it
 	onUse func()
-	shows wire.Origin // what its description says that it is
 
 	// source holds every value that the column can have, other than NULL.
 	source *origin

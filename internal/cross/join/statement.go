@@ -6,7 +6,6 @@ import (
 	"slices"
 
 	"cleave/internal/pg/sqlstate"
-	"cleave/internal/pg/wire"
 	"cleave/internal/sql/analyze"
 	"cleave/internal/sql/catalog"
 )
@@ -33,11 +32,10 @@ const (
 
 // statement is SQL whose parameters are, in order: the client's, the extras, and its slots.
 type statement struct {
-	sql     string
-	uses    map[int]bool // by number
-	slots   []slot
-	types   []uint32 // of the client's parameters, if it uses them without a cast
-	origins []wire.Origin
+	sql   string
+	uses  map[int]bool // by number
+	slots []slot
+	types []uint32 // of the client's parameters, if it uses them without a cast
 
 	// PostgreSQL plans a statement anew each time if its LIMIT has a parameter. So the plan's own factor is written out.
 	usual       string

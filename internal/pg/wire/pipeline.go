@@ -154,15 +154,15 @@ func (c *Conn) QueueResume(p Portal) { c.execute(step{kind: relay}, p, true) }
 
 // QueueDescribe asks for a statement's parameter and row descriptions.
 func (c *Conn) QueueDescribe(q *Query) {
-	s := step{kind: describe}
+	s := step{kind: describe, origins: q.Origins}
 	c.out.named('D', 'S', c.prepare(q, &s))
 	c.steps = append(c.steps, s)
 }
 
 // QueueDescribePortal asks for an open portal's row description.
-func (c *Conn) QueueDescribePortal(name string) {
+func (c *Conn) QueueDescribePortal(name string, origins []Origin) {
 	c.out.named('D', 'P', name)
-	c.steps = append(c.steps, step{kind: describe})
+	c.steps = append(c.steps, step{kind: describe, origins: origins})
 }
 
 // QueueClosePortal closes a portal, if it is open.

@@ -107,7 +107,7 @@ func (x *Executor) CountSavepoint(p *txn.Participant) { x.conns.Of(p).ranAhead++
 
 // DescribePortal has a participant describe one of its portals to the client.
 func (x *Executor) DescribePortal(p *txn.Participant, name string) error {
-	p.Conn().QueueDescribePortal(name)
+	p.Conn().QueueDescribePortal(name, x.Cursors[name].Origins)
 	x.relay.simple = false
 	_, err := x.Tx.Send(p, &x.relay)
 	return err

@@ -109,7 +109,7 @@ func (a *across) run(r *state.Request) (tag string, err error) {
 	}
 	p := a.participants[home]
 	rewritten := *r
-	rewritten.Query, r.RanAt = query, p
+	rewritten.Query, r.RanAt, r.Origins = query, p, query.Origins
 	rewritten.Query.Once = query.Once || r.State.Folds
 	evaluate := func() (string, error) {
 		if x.NoteUse(p, r); a.loose && !p.Begun() {
@@ -230,7 +230,7 @@ func (a *across) request(cache *analyze.Cache, r *state.Request) join.Request {
 	return join.Request{
 		Cache: cache, Statement: r.Statement, Query: r.Query, Role: a.x.Env.Role, Token: a.x.Token(),
 		Stores: a, Owner: a.owner, Home: join.Anywhere, Limit: join.DefaultLimit, Memory: &a.memory,
-		AskOfView: a.askOfView, Mark: a.mark, Hold: a.holdStill, Careful: r.Join.Failure != nil, Unsteady: r.Join.Unsteady,
+		AskOfView: a.askOfView, Origins: a.origins, Mark: a.mark, Hold: a.holdStill, Careful: r.Join.Failure != nil, Unsteady: r.Join.Unsteady,
 	}
 }
 

@@ -48,3 +48,19 @@ func (a *across) ParamTypes(_ context.Context, at int, q wire.Query) ([]uint32, 
 	}
 	return types.ParameterOIDs, err
 }
+
+func (a *across) origins(_ context.Context, at int, q wire.Query) ([]wire.Origin, error) {
+	if first := a.x.Stores.First().Index; a.x.Tx.ChangedSchema && a.participants[first] != nil {
+		at = first // no other store's OIDs for what the transaction has made can be translated yet
+	}
+	q.Once = true
+	var d state.Description
+	if _, err := a.consult(at, func(conn *pool.Conn) { conn.QueueDescribe(&q) }, &d); err != nil {
+		return nil, err
+	}
+	var origins []wire.Origin
+	for _, field := range d.Fields() {
+		origins = append(origins, wire.Origin{Table: field.TableOID, Column: int(field.TableAttributeNumber)})
+	}
+	return origins, nil
+}

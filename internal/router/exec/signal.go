@@ -28,8 +28,6 @@ const (
 	sleepAfter = 10 * time.Millisecond  // for a wait of the router's own
 
 	signalNote = "CL020" // see cleave.signal
-
-	noForwarderSQL = `SELECT pg_catalog.pg_try_advisory_xact_lock(1668050463, $1)`
 )
 
 // sleeper is the sink of cleave.await_signal, and is closed once that is ready.
@@ -44,28 +42,6 @@ func (s sleeper) Notice(n *pgconn.Notice) {
 
 // hearingSignals runs work, which must not use conn, and interrupts it if a signal reaches conn.
 func (x *Executor) hearingSignals(conn *pool.Conn, work func() (string, error)) (string, error) {
-	return x.whileAsleep(conn, wire.Query{SQL: `SELECT cleave.await_signal()`}, work)
-}
-
-// hearingForwarded is hearingSignals for work that may use conn. Another connection sleeps in its place; see cleave.forward_cancels.
-func (x *Executor) hearingForwarded(conn *pool.Conn, work func() (string, error)) (string, error) {
-	first := x.Stores.First()
-	x.GiveBodyIn(first, conn.Primary, `SELECT cleave.forward_cancels()`)
-	ear, err := x.Pools.Get(x.Tx.Context(), first, x.Login, x.Settings, pool.Joining)
-	if err != nil { // as under a CONNECTION LIMIT; only a cancel between two fetches is then lost
-		return work()
-	}
-	ear.Pin() // so that the work cannot wait for its place in the pool
-	defer ear.Release()
-	tag, err := x.whileAsleep(ear, wire.Text(`SELECT cleave.await_signal_for($1)`, fmt.Sprint(conn.PID)), work)
-	if quiet, lost := ear.Exec(x.Life, wire.Text(noForwarderSQL, fmt.Sprint(conn.PID))); lost == nil && state.IsTrue(quiet[0].Rows[0][0]) {
-		ear.Unpin() // or a cancel may still be on its way, and it is closed
-	}
-	x.Tx.Claim(conn)
-	return tag, cmp.Or(x.Probe(conn), err)
-}
-
-func (x *Executor) whileAsleep(conn *pool.Conn, sleep wire.Query, work func() (string, error)) (string, error) {
 	asleep, finished, awake := make(sleeper), make(chan struct{}), make(chan struct{})
 	x.Tx.Claim(conn)
 	inside := conn.TxStatus == 'T'
@@ -75,7 +51,7 @@ func (x *Executor) whileAsleep(conn *pool.Conn, sleep wire.Query, work func() (s
 		conn.QueueSilent(&wire.Query{SQL: `SAVEPOINT cleave_signal`})
 	}
 	conn.QueueSilent(&wire.Query{SQL: `SELECT pg_catalog.set_config('statement_timeout', '0', true)`})
-	conn.QueueSilent(&sleep)
+	conn.QueueSilent(&wire.Query{SQL: `SELECT cleave.await_signal()`})
 	conn.QueueSync()
 	go func() {
 		defer close(awake)

@@ -40,7 +40,7 @@ func (s *session) declare(r *state.Request) (string, error) {
 		elsewhere := func(rel *catalog.Relation) bool { return s.Tx.View.Place(rel.Group).Store != r.RanAt.Store }
 		s.Cursors[r.Name] = state.Cursor{
 			Store: r.RanAt.Store, Held: r.Hold, Binary: isBinary(r), Declared: s.Tx.Started, Source: r.Statement,
-			Fetched: slices.ContainsFunc(r.Reads, elsewhere), LoggedAt: len(s.Tx.Log), Role: s.Env.Role,
+			Fetched: slices.ContainsFunc(r.Reads, elsewhere), LoggedAt: len(s.Tx.Log), Role: s.Env.Role, Origins: r.Origins,
 		}
 	}
 	return tag, err
@@ -116,6 +116,7 @@ func (s *session) useCursor(r *state.Request) (string, error) {
 	if r.Simple && s.Cursors[r.Name].Binary { // a Bind overrides the cursor's format
 		r.Query.ResultFormats = []int16{1}
 	}
+	r.Query.Origins = s.Cursors[r.Name].Origins
 	defer s.Tx.Revealed(nil) // see resume
 	tag, err := s.goOn(p, source, func() (string, error) { return s.executor.RunInside(p, r) })
 	if err == nil && closes {

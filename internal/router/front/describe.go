@@ -98,6 +98,7 @@ func (s *session) askDescription(st *statement) (*state.Description, error) {
 		if err != nil {
 			return nil, err
 		}
+		q.Origins = s.Cursors[st.Name].Origins
 		return d, s.describeInside(p, st, &q, d)
 	}
 	at := s.describer(st)

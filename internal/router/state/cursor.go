@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"cleave/internal/pg/sqlstate"
+	"cleave/internal/pg/wire"
 	"cleave/internal/router/txn"
 	"cleave/internal/router/view"
 	"cleave/internal/sql/analyze"
@@ -22,6 +23,7 @@ type Cursor struct {
 	Twice    bool              // functions have opened one of this name in another store too
 	Declared time.Time         // when its transaction started
 	Source   analyze.Statement // its DECLARE, if the client sent that
+	Origins  []wire.Origin     // of its columns, if its store cannot tell
 
 	Fetched  bool   // it has rows of other stores, and has yet to be read
 	LoggedAt int    // the length of its transaction's log then

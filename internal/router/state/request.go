@@ -41,7 +41,8 @@ type Request struct {
 	Join                  JoinTries
 	Convoy                Followers
 	RanAt                 *txn.Participant
-	ReadsTime, ReadsDrawn bool // its pipeline ends with NowQuery, and then with DrawnQuery
+	Origins               []wire.Origin // of its query's results, if that spans stores
+	ReadsTime, ReadsDrawn bool          // its pipeline ends with NowQuery, and then with DrawnQuery
 }
 
 // Plain returns a statement without parameters, for keeping.

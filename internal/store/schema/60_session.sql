@@ -155,11 +155,14 @@ RETURN (SELECT min(objid::int) FROM pg_catalog.pg_locks WHERE pid = process AND 
     AND objid::int > 0);
 
 -- PostgreSQL's rule for pg_cancel_backend and pg_terminate_backend, given the user of their target.
+CREATE FUNCTION cleave.may_signal(target name) RETURNS boolean LANGUAGE sql SET search_path = pg_catalog, pg_temp AS $$
+    SELECT EXISTS (SELECT FROM pg_roles me LEFT JOIN pg_roles them ON them.rolname = target WHERE me.rolname = current_user
+        AND (me.rolsuper OR NOT them.rolsuper AND (pg_has_role(them.oid, 'USAGE') OR pg_has_role('pg_signal_backend', 'USAGE'))))
+$$;
+
 CREATE FUNCTION cleave.require_right_to_signal(target name) RETURNS void LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
 BEGIN
-    IF NOT EXISTS (SELECT FROM pg_roles me LEFT JOIN pg_roles them ON them.rolname = target WHERE me.rolname = current_user
-        AND (me.rolsuper OR NOT them.rolsuper AND (pg_has_role(them.oid, 'USAGE') OR pg_has_role('pg_signal_backend', 'USAGE'))))
-    THEN
+    IF NOT cleave.may_signal(target) THEN
         RAISE insufficient_privilege USING MESSAGE = 'permission denied to signal that session',
             DETAIL = 'It takes the privileges of its user or of pg_signal_backend, and a superuser if that is one.';
     END IF;
@@ -183,19 +186,6 @@ CREATE FUNCTION cleave.await_signal() RETURNS void LANGUAGE plpgsql AS $$
 BEGIN
     RAISE INFO 'waiting for a signal';
     PERFORM pg_catalog.pg_sleep('infinity');
-EXCEPTION WHEN query_canceled THEN
-    NULL;
-END $$;
-
--- The same for a cancel that cleave.forward_cancels passes on from another process. It also returns once that one has ended.
-CREATE FUNCTION cleave.await_signal_for(process int) RETURNS void LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
-BEGIN
-    PERFORM pg_advisory_xact_lock_shared(1668050462, process);
-    RAISE INFO 'waiting for a signal';
-    LOOP
-        PERFORM pg_sleep(0.05), pg_stat_clear_snapshot();
-        EXIT WHEN NOT EXISTS (SELECT FROM pg_stat_get_activity(process));
-    END LOOP;
 EXCEPTION WHEN query_canceled THEN
     NULL;
 END $$;

@@ -13,7 +13,7 @@ sys.dont_write_bytecode = True
 sys.path.insert(0, str(pathlib.Path(__file__).resolve().parents[1]))
 from rig import CONTROL, answer, cluster, connect, verdict
 
-MIGRATIONS = {"CREATE INDEX ON {} (n)": "CREATE INDEX", "ALTER TABLE {} ADD UNIQUE (n, k)": "ALTER TABLE"}
+MIGRATIONS = {"CREATE INDEX ON {} (n)": "CREATE INDEX", "ALTER TABLE {} ADD UNIQUE (n, k)": "ALTER TABLE", "CREATE INDEX CONCURRENTLY ON {} (k, n)": "CREATE INDEX"}
 
 with cluster("shared,s1", nodes=1, routers=1) as c, concurrent.futures.ThreadPoolExecutor() as pool:
     db = connect(c.routers()[0])
@@ -32,4 +32,4 @@ with cluster("shared,s1", nodes=1, routers=1) as c, concurrent.futures.ThreadPoo
         if migration.result() != tag:
             verdict(False, f"{sql.format(table)} gave {migration.result()}")
     counts = [answer(store, "SELECT count(*) FROM pg_index WHERE indrelid = %s::regclass AND indisvalid", [table]) for store in stores.values() for table in stores]
-    verdict(counts == [[(3,)]] * 4, f"every migration succeeded, and the tables have {counts} indexes in the two stores")
+    verdict(counts == [[(4,)]] * 4, f"every migration succeeded, and the tables have {counts} indexes in the two stores")

@@ -1,10 +1,9 @@
 #!/usr/bin/python3
-# Expected to fail, by a race.
 """A role has CONNECTION LIMIT 10 and ten sessions. While five that have called pg_backend_pid() run a long join, a plain read
 by any of the others gets no connection: it waits for those joins, or fails.
 
-Promise: sessions.md "CONNECTION LIMIT counts sessions". Caused by the fix e8474eae, and still in 7a7672bb; 04ecc954 is right.
-Cause: each join's sleeper is a second connection of the client's role, and does not give way. CONTROL=1 leaves the call out.
+Promise: sessions.md "CONNECTION LIMIT counts sessions".
+Cause: each join's sleeper was a second connection of the client's role, and did not give way. CONTROL=1 leaves the call out.
 """
 import threading
 import time
