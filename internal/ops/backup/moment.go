@@ -146,6 +146,13 @@ func (m moment) each(work func(*source) error) error {
 // takeAlike takes the snapshots of stores whose schemas agree. The comparison has connections of its own, which would queue behind
 // whoever waits for the backup's locks. So it comes first, and is repeated only if a direct client has run DDL since.
 func (m moment) takeAlike(ctx context.Context, stores *store.Set) error {
+	var seeded []*store.Store
+	for _, src := range m {
+		seeded = append(seeded, src.store)
+	}
+	if err := indexstep.FollowOwners(ctx, seeded); err != nil { // the script has the indexes that are valid in the first store
+		return seed.StartOverIfLocked(err)
+	}
 	before, err := m.versions(ctx)
 	if err != nil {
 		return err
@@ -182,12 +189,8 @@ func (m moment) requireAlike(ctx context.Context, stores *store.Set) error {
 // take takes the snapshots. The tables are locked first, so that the cut does not wait for that.
 func (m moment) take(ctx context.Context, stores *store.Set) error {
 	var everything []xact.Table
-	var seeded []*store.Store
 	for _, src := range m {
-		everything, seeded = append(everything, xact.Table{Store: src.store, Name: store.AllTables}), append(seeded, src.store)
-	}
-	if err := indexstep.FollowOwners(ctx, seeded); err != nil { // the script has the indexes that are valid in the first store
-		return seed.StartOverIfLocked(err)
+		everything = append(everything, xact.Table{Store: src.store, Name: store.AllTables})
 	}
 	if err := m.each(func(src *source) error { return src.beginAnew(ctx) }); err != nil {
 		return err
