@@ -1,11 +1,13 @@
 // Package crashpoint names the dangerous moments of cleave's protocols, so that tests can stop a process there.
 //
 // If CLEAVE_CRASHPOINTS names a directory, Hit("flip/fenced") looks there for the file "flip.fenced". The first
-// process to find it renames it to "flip.fenced.<pid>" and does what it says: "kill" or "pause" (until SIGCONT).
+// process to find it renames it to "flip.fenced.<pid>" and does what it says: "kill", "pause" (until SIGCONT),
+// or "wait", which is a pause of that goroutine alone.
 package crashpoint
 
 import (
 	"os"
+	"os/signal"
 	"path/filepath"
 	"runtime"
 	"strconv"
@@ -30,15 +32,25 @@ func Hit(point string) {
 	}
 	armed := File(dir, point)
 	action, err := os.ReadFile(armed)
-	if err != nil || os.Rename(armed, armed+"."+strconv.Itoa(os.Getpid())) != nil {
+	if err != nil {
 		return
 	}
-	signal := syscall.SIGKILL
-	if strings.TrimSpace(string(action)) == "pause" {
-		signal = syscall.SIGSTOP
+	woken := make(chan os.Signal, 1)
+	signal.Notify(woken, syscall.SIGCONT)
+	defer signal.Stop(woken)
+	if os.Rename(armed, armed+"."+strconv.Itoa(os.Getpid())) != nil {
+		return
+	}
+	blow := syscall.SIGKILL
+	switch strings.TrimSpace(string(action)) {
+	case "wait":
+		<-woken
+		return
+	case "pause":
+		blow = syscall.SIGSTOP
 	}
 	// A signal to the process may be left to another thread, while this one runs past the point.
 	runtime.LockOSThread()
 	defer runtime.UnlockOSThread()
-	_ = syscall.Tgkill(os.Getpid(), syscall.Gettid(), signal)
+	_ = syscall.Tgkill(os.Getpid(), syscall.Gettid(), blow)
 }

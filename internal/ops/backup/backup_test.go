@@ -122,7 +122,7 @@ func TestAFlipDuringABackupNeverSpoilsIt(t *testing.T) {
 	defer stop()
 	file := filepath.Join(t.TempDir(), "backup.sql")
 	backUpAround := func(point, command string) error {
-		trap, done := c.Arm(point, clustertest.Pause), make(chan error, 1)
+		trap, done := c.Arm(point, clustertest.Wait), make(chan error, 1)
 		go func() { _, err := c.Try("backup", file); done <- err }()
 		trap.Wait()
 		c.Run(command, "entries")

@@ -57,6 +57,7 @@ type Action string
 const (
 	Kill  Action = "kill"
 	Pause Action = "pause"
+	Wait  Action = "wait" // for a command, whose other goroutines keep its leases
 )
 
 // Trap is an armed crash point. It catches the first process that gets there.
