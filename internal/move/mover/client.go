@@ -140,8 +140,8 @@ func (c *Client) Move(ctx context.Context, name, to string, limit int) (Job, err
 			if err := c.checkMove(ctx, name, to); err != nil {
 				return err
 			}
-		case next.From == to: // the job was lost after its flip
-			next.From, next.Stage = place.Peer, Moving
+		case next.From == to: // the job was lost
+			next.From = place.Peer
 		case place.Peer != to:
 			return fmt.Errorf("group %s is still paired with store %s; run `cleave move %[1]s --to %[2]s` and end that move first", name, place.Peer)
 		}
@@ -163,6 +163,18 @@ func (c *Client) Move(ctx context.Context, name, to string, limit int) (Job, err
 		return job, fmt.Errorf("the move was %s by another command", job.Stage)
 	}
 	return job, job.Verdict.Err(name)
+}
+
+// Settle ends a move whose job has been lost, and leaves its group where it is.
+func (c *Client) Settle(ctx context.Context, name string) error {
+	place, err := locate(ctx, c.Stores, name)
+	if err == nil {
+		_, err = c.Move(ctx, name, place.Store.Name, 0)
+	}
+	if err == nil {
+		_, err = c.Finish(ctx, name, func(Job) error { return nil })
+	}
+	return err
 }
 
 func (j Job) isJudged() bool {

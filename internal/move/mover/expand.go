@@ -20,6 +20,14 @@ import (
 
 // prepare adds all that a move needs, or aborts a move that cannot have it.
 func (w *worker) prepare(ctx context.Context, job Job, from, to *store.Store) error {
+	if !job.Unforced { // it may stand for a lost one, which had flipped
+		place, err := locate(ctx, w.stores, w.name)
+		if err != nil {
+			return err
+		} else if place.Store == to {
+			from, to = to, from
+		}
+	}
 	err := w.expand(ctx, job, from, to)
 	if isFinal(err) {
 		// It may have collided with an application's DDL, or with another move's.
@@ -33,6 +41,14 @@ func (w *worker) prepare(ctx context.Context, job Job, from, to *store.Store) er
 		return w.advance(ctx, job, Aborting, err.Error())
 	}
 	return err
+}
+
+func locate(ctx context.Context, stores *store.Set, name string) (group.Place, error) {
+	g, err := group.Get(ctx, stores, name)
+	if err != nil {
+		return group.Place{}, err
+	}
+	return group.Locate(ctx, stores, g)
 }
 
 // isFinal says whether trying again will not help until the operator has acted.

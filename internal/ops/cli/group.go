@@ -119,7 +119,7 @@ func carryOn(ctx context.Context, c *mover.Client, name string, evict bool) erro
 	switch {
 	case err != nil:
 	case !job.Active():
-		err = fmt.Errorf("group %s is between two stores, and has no move under way; see `cleave status`", name)
+		err = c.Settle(ctx, name)
 	case job.Stage == mover.Aborting:
 		_, err = c.Abort(ctx, name)
 	case job.Stage == mover.Finishing:
