@@ -48,7 +48,7 @@ const describeSQL = `
 			concat_ws(' ', ev_type, ev_enabled, is_instead), CASE WHEN NOT ($2 OR w.oid = ANY ($3::oid[])) THEN '' WHEN ev_type = '1' THEN pg_get_viewdef(r.oid) ELSE pg_get_ruledef(w.oid) END
 		FROM rels r JOIN pg_rewrite w ON ev_class = r.oid
 		UNION ALL
-		SELECT 'range of ' || name, 0, 0, 0, NULL, concat_ws(' ', seqincrement, seqmin, seqmax, seqstart, seqtypid::regtype), ''
+		SELECT 'range of ' || name, 0, 0, 0, NULL, concat_ws(' ', seqincrement, seqmin, seqmax, seqstart, seqtypid::regtype, relpersistence), ''
 		FROM rels JOIN pg_sequence ON seqrelid = oid
 		UNION ALL
 		SELECT format(CASE WHEN attname = ANY ($4::name[]) THEN 'column %s.%s' ELSE 'column %s.%I' END, name, attname), d.tableoid, d.oid, relowner, attacl,
@@ -115,6 +115,16 @@ const describeSQL = `
 		SELECT concat(CASE WHEN oid < 16384 OR oid IN (TABLE extras) THEN '` + supplied + `' END, 'text search dictionary ', oid::regdictionary), 0, 0, 0, NULL,
 			concat_ws(' ', (SELECT tmplname FROM pg_ts_template t WHERE t.oid = dicttemplate), dictinitoption), ''
 		FROM pg_ts_dict WHERE $1 IS NULL AND dictnamespace::regnamespace::text !~ '^pg_temp'
+		UNION ALL
+		SELECT 'privileges of ' || (pg_identify_object(class, oid, 0)).identity, 0, 0, 0, NULL, string_agg(changed, ',' ORDER BY changed), '' FROM (
+			SELECT tableoid, oid, pronamespace, proowner, proacl, 'f'::"char" FROM pg_proc WHERE proacl IS NOT NULL AND proname !~ '^cleave_'
+			UNION ALL SELECT tableoid, oid, relnamespace, relowner, relacl, 'r' FROM pg_class WHERE relacl IS NOT NULL
+		) o (class, oid, schema, owner, acl, kind) LEFT JOIN pg_init_privs ON (classoid, objoid, objsubid) = (class, oid, 0), LATERAL (
+			SELECT concat_ws(':', grantee::regrole, privilege_type, is_grantable, bool_or(held))
+			FROM (SELECT true AS held, * FROM aclexplode(nullif(acl, '{}')) UNION ALL SELECT false, * FROM aclexplode(coalesce(nullif(initprivs, '{}'), acldefault(kind, owner)))) a
+			WHERE grantee NOT IN (owner, grantor) AND privilege_type <> 'MAINTAIN' GROUP BY grantee, privilege_type, is_grantable HAVING bool_or(held) = bool_and(held)
+		) c (changed) -- since PostgreSQL or an extension supplied it
+		WHERE $1 IS NULL AND (schema = 'pg_catalog'::regnamespace OR oid IN (TABLE extras)) GROUP BY class, oid
 		UNION ALL
 		SELECT 'extension ' || extname, 0, 0, 0, NULL, extnamespace::regnamespace::text, '' FROM pg_extension WHERE $1 IS NULL AND extname <> 'pg_prewarm'
 	)

@@ -16,6 +16,7 @@ import (
 	"cleave/internal/move/seed"
 	"cleave/internal/pg/literal"
 	"cleave/internal/store/catalogedit"
+	"cleave/internal/store/pgdump"
 )
 
 const header = `-- cleave backup, format 1: all stores as of %s.
@@ -100,7 +101,7 @@ type database struct {
 }
 
 // databaseSQL gives the database's locale, and what its checks, generated columns, indexes and materialized views need if they
-// are to come out the same: the settings that they may read, and its text search.
+// are to come out the same: the settings that they may read, its text search, and its altered functions.
 // The script's ALTER ROLE reaches only later sessions. The rows' text reads the same under all of them, but for money.
 // Then come the options of user mappings that pg_dump was not shown, widenSQL, and the arguments of sameMeaningsSQL.
 const databaseSQL = `
@@ -117,7 +118,7 @@ const databaseSQL = `
 	SELECT concat('encoding ', pg_encoding_to_char(encoding), ' and locale ', coalesce(j ->> 'datlocale', j ->> 'daticulocale', datcollate),
 			CASE WHEN datlocprovider = 'i' THEN ' (ICU)' END),
 		(SELECT string_agg(format(E'SELECT pg_catalog.set_config(%L, %L, false);\n', name, value), '' ORDER BY name) FROM settings),
-		(` + catalogedit.AlteredSearch + `),
+		(` + catalogedit.AlteredSearch + `) || (` + pgdump.AlteredFunctions + `),
 		(SELECT coalesce(string_agg(format(E'ALTER USER MAPPING FOR %I SERVER %I OPTIONS (ADD %I %L);\n', usename, srvname, option_name, option_value), ''), '')
 			FROM pg_user_mappings shown JOIN pg_user_mapping u ON u.oid = umid, pg_options_to_table(u.umoptions) WHERE shown.umoptions IS NULL),
 		(` + widenSQL + `), (` + meaningsSQL + `)::text, current_setting('server_version_num')::int / 10000
