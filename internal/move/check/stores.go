@@ -24,6 +24,8 @@ type facts struct {
 	Extensions         map[string]string   // their versions
 	Available          map[string][]string // likewise, the default first
 	Ordinary           []string            // the roles that are no superusers, quoted
+	Logins             map[string]string   // a digest of each one's verifier, by its quoted name; only a superuser has these
+	Replicators        []string            // those of them that standbys use, or may
 	User               string              // cleave's own, quoted
 	Superuser, Seeded  bool
 	Fsync, Synchronous bool
@@ -49,6 +51,11 @@ const factsSQL = `
 		'Lagging', (SELECT count(*) FROM standbys WHERE sync_state IN ('async', 'potential')),
 		'Occupant', (SELECT min(relation::text) FROM cleave.placements))`
 
+const loginsSQL = `
+	SELECT json_object_agg(quote_ident(rolname), concat(sha256(convert_to(rolpassword, 'UTF8')), rolcanlogin)), array_agg(quote_ident(rolname))
+		FILTER (WHERE rolpassword IS NOT NULL AND (rolreplication AND NOT rolsuper OR oid IN (SELECT usesysid FROM pg_stat_replication)))
+	FROM pg_authid WHERE rolname <> current_user`
+
 // standbysSQL leaves out logical subscribers, which are connected to a database, and backups.
 const standbysSQL = `WITH standbys AS (
 	SELECT sync_state FROM pg_stat_replication r JOIN pg_stat_activity a USING (pid)
@@ -69,7 +76,12 @@ func readFacts(ctx context.Context, s *store.Store) (*facts, error) {
 	ctx, cancel := context.WithTimeout(ctx, storePatience)
 	defer cancel()
 	f := &facts{}
-	err := s.Retry(ctx, func(g *store.Grant) error { return g.Pool.QueryRow(ctx, standbysSQL+factsSQL).Scan(f) })
+	err := s.Retry(ctx, func(g *store.Grant) error {
+		if err := g.Pool.QueryRow(ctx, standbysSQL+factsSQL).Scan(f); err != nil || !f.Superuser {
+			return err
+		}
+		return g.Pool.QueryRow(ctx, loginsSQL).Scan(&f.Logins, &f.Replicators)
+	})
 	f.Store = s
 	return f, err
 }
@@ -175,6 +187,12 @@ func (m *move) checkTarget(first, target *facts) {
 	if target.Superuser && first.Superuser && slices.Contains(first.Ordinary, target.User) {
 		m.addForStore(BlocksMove, target, "Give cleave a user of another name there, or rename that role.",
 			"cleave's user there is %s, and store %s has an ordinary role of that name, which would become a superuser.", target.User, first.Name)
+	}
+	for _, role := range target.Replicators {
+		if login, clashes := first.Logins[role]; clashes && !target.Seeded && login != target.Logins[role] {
+			m.addForStore(BlocksMove, target, "Rename that role in one of them, or give it the same verifier in both.",
+				"Its role %s would get the password that it has in store %s, which could lock its standbys out.", role, first.Name)
+		}
 	}
 	m.checkText(first, target)
 	for _, name := range slices.Sorted(maps.Keys(first.Extensions)) {
