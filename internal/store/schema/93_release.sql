@@ -22,13 +22,26 @@ CREATE FUNCTION cleave.parts_beside(left_out oid[]) RETURNS text[] LANGUAGE sql 
         SELECT pg_describe_object(classid, objid, 0) FROM tables JOIN pg_depend ON (refclassid, refobjid, deptype) = ('pg_class'::regclass, oid, 'a'))
 $$;
 
+-- A function whose text takes a type from one of these tables, which the catalog does not record. One that also uses
+-- their rows, or is the function of no trigger that stays, goes with them.
+CREATE FUNCTION cleave.borrower_of(doomed oid[]) RETURNS text LANGUAGE sql SET search_path = pg_catalog, pg_temp SET standard_conforming_strings = on AS $$
+    WITH tables (named) AS (
+        SELECT '(?:[\w$"]+\.)?"?\m(?:' || string_agg(regexp_replace(relname, '\W', '\\\&', 'g'), '|') || ')\M"?' FROM pg_class WHERE oid = ANY (doomed) AND relkind <> 'S')
+    SELECT min('function ' || p.oid::regprocedure) FROM pg_proc p, tables, regexp_replace(prosrc, concat_ws('|', named || '(?:\.[\w$"]+)?\s*%\s*(?:row)?type', '::\s*' || named,
+        '(?:declare|;)\s*(?!truncate|lock|analy|return|table)[\w$"]+\s+(?:constant\s+)?' || named || '(?=\s*(?:[;:=[]|default|not))'), '', 'gi') rest
+    WHERE p.oid >= 16384 AND pronamespace <> 'cleave'::regnamespace AND rest <> prosrc
+        AND NOT EXISTS (SELECT FROM pg_depend WHERE (classid, objid, deptype) = (p.tableoid, p.oid, 'e'))
+        AND CASE WHEN prorettype = 'trigger'::regtype THEN EXISTS (SELECT FROM pg_trigger WHERE tgfoid = p.oid AND tgrelid <> ALL (doomed))
+            ELSE rest !~* ('\m(?:from|join|into|update|table)\s+(?:only\s+)?' || named) END
+$$;
+
 -- Drops them with the views and functions that need them.
 CREATE FUNCTION cleave.drop_placeholders(doomed oid[]) RETURNS void LANGUAGE plpgsql
 SET search_path = pg_catalog, pg_temp SET client_min_messages = warning AS $$
 DECLARE
     before text[] := cleave.parts_beside(doomed);
     one    oid;
-    lost   text;
+    lost   text := cleave.borrower_of(doomed);
 BEGIN
     IF EXISTS (SELECT FROM cleave.placements WHERE relation = ANY (doomed) AND cleave.owns(group_id)) THEN
         RAISE 'this store owns tables that would be dropped';
@@ -44,7 +57,7 @@ BEGIN
         PERFORM cleave.run_own_ddl(format('DROP %s %s CASCADE', CASE relkind WHEN 'S' THEN 'SEQUENCE' WHEN 'm' THEN 'MATERIALIZED VIEW' ELSE 'TABLE' END, oid::regclass))
         FROM pg_class WHERE oid = one AND NOT EXISTS (SELECT FROM pg_depend WHERE (classid, objid, objsubid, deptype) = ('pg_class'::regclass, one, 0, 'i'));
     END LOOP;
-    lost := (SELECT min(part) FROM (SELECT unnest(before) EXCEPT SELECT unnest(cleave.parts_beside(doomed))) parts (part));
+    lost := (SELECT coalesce(min(part), lost) FROM (SELECT unnest(before) EXCEPT SELECT unnest(cleave.parts_beside(doomed))) parts (part));
     IF lost IS NOT NULL THEN
         RAISE dependent_objects_still_exist USING MESSAGE = lost || ' depends on a table on the other side of the group''s border';
     END IF;
@@ -96,4 +109,4 @@ BEGIN
     PERFORM cleave.release_built_ins();
 END $$;
 
-REVOKE ALL ON FUNCTION cleave.parts_beside, cleave.drop_placeholders, cleave.forget_group, cleave.keep_own_group FROM PUBLIC;
+REVOKE ALL ON FUNCTION cleave.parts_beside, cleave.borrower_of, cleave.drop_placeholders, cleave.forget_group, cleave.keep_own_group FROM PUBLIC;
