@@ -4,6 +4,7 @@ import (
 	"context"
 	"crypto/rand"
 	"fmt"
+	"maps"
 	"regexp"
 	"slices"
 	"strings"
@@ -18,14 +19,14 @@ import (
 
 // rolesSQL lists the statements that would give another server this one's roles, memberships, database privileges and
 // settings. A store lacks what is missing from its own list, and has too much where its list has more; some statements
-// come with one that undoes them. The database is $1, since stores may name it differently.
+// come with one that undoes them. The database is $1, since stores may name it differently. The roles of cleave.key_actor are left out.
 //
 // The options that a membership has from version 16 on are read through jsonb, and stated only if they are unusual. From then on
 // a REVOKE takes only what its role has granted, so a grant keeps its grantor, and follows the one that let that role give it.
 // Each server records a superuser's as its own first role's. A list setting has its own quoting, which only FROM CURRENT keeps,
 // but that would need the tablespaces to exist.
 const rolesSQL = `
-	WITH RECURSIVE ` + meaningSQL + `, roles AS (SELECT * FROM pg_authid WHERE rolname !~ '^pg_'),
+	WITH RECURSIVE ` + meaningSQL + `, roles AS (SELECT * FROM pg_authid WHERE rolname !~ '^(pg_|cleave_keys_)'),
 	memberships AS (
 		SELECT m.*, j, CASE WHEN j ? 'inherit_option' AND grantor <> 10 THEN ' GRANTED BY ' || grantor::regrole END AS granted_by FROM pg_auth_members m, to_jsonb(m) j
 	), admins (roleid, member, depth) AS (
@@ -49,8 +50,9 @@ const rolesSQL = `
 			CASE WHEN m.admin_option THEN 'ADMIN OPTION' END,
 			CASE WHEN (j ->> 'inherit_option')::boolean <> r.rolinherit THEN 'INHERIT ' || (j ->> 'inherit_option') END,
 			CASE WHEN NOT (j ->> 'set_option')::boolean THEN 'SET false' END), ''), granted_by),
-			CASE WHEN m.roleid::regrole::text !~ '^cleave_keys_' THEN format('REVOKE %s FROM %I%s CASCADE', m.roleid::regrole, r.rolname, granted_by) ELSE '' END
-		FROM memberships m JOIN roles r ON r.oid = m.member
+			format('REVOKE %s FROM %I%s CASCADE', m.roleid::regrole, r.rolname, granted_by)
+		FROM memberships m JOIN pg_authid r ON r.oid = m.member, pg_get_userbyid(m.roleid) given
+		WHERE r.rolname !~ '^cleave_keys_' AND given !~ '^cleave_keys_' AND (r.rolname <> 'pg_monitor' OR given !~ '^pg_(read_all_s|stat_scan)')
 		UNION ALL
 		SELECT 4, '', format('ALTER DATABASE %I OWNER TO %s', $1::text, datdba::regrole), '' FROM db
 		UNION ALL
@@ -89,7 +91,7 @@ type roleStatement struct {
 }
 
 // Roles gives the target the first store's roles, with the same password verifiers, memberships and settings, and the
-// settings of its server. It removes no role, and takes nothing from the one that cleave itself uses there.
+// settings of its server. It removes only the roles that the first store once had, and takes nothing from the one that cleave itself uses there.
 func Roles(ctx context.Context, stores *store.Set, target *store.Store) error {
 	if target == stores.First() {
 		return nil
@@ -128,6 +130,9 @@ func Roles(ctx context.Context, stores *store.Set, target *store.Store) error {
 			_, lacking, err := roleChanges(ctx, from, to, tx) // a membership takes those that it let its role give with it
 			if err == nil {
 				_, err = tx.Exec(ctx, strings.Join(lacking, ";\n"))
+			}
+			if err == nil {
+				_, _, err = roleChanges(ctx, from, to, tx) // which notes the new ones
 			}
 			return err
 		})
@@ -172,7 +177,7 @@ func roleChanges(ctx context.Context, from, to *store.Grant, db querier) (undo, 
 		isWanted[s.SQL], known[s.Role] = true, true
 	}
 	for _, s := range slices.Backward(present) {
-		if isPresent[s.SQL] = true; !isWanted[s.SQL] && s.Undo != "" && known[s.Role] && s.Role != self.User {
+		if isPresent[s.SQL] = true; !isWanted[s.SQL] && s.Undo != "" && (known[s.Role] || strings.HasPrefix(s.Role, "pg_")) && s.Role != self.User {
 			undo = append(undo, s.Undo)
 		}
 	}
@@ -181,7 +186,9 @@ func roleChanges(ctx context.Context, from, to *store.Grant, db querier) (undo, 
 			lacking = append(lacking, s.SQL)
 		}
 	}
-	return undo, lacking, nil
+	rows, _ := db.Query(ctx, `SELECT format('SELECT cleave.retire_role(%s)', gone) FROM cleave.note_shared_roles($1) gone`, slices.Collect(maps.Keys(known)))
+	gone, err := pgx.CollectRows(rows, pgx.RowTo[string])
+	return append(undo, gone...), lacking, err
 }
 
 // RoleScript returns a script for psql that gives the database it runs in the first store's roles, as Roles does.
@@ -193,7 +200,6 @@ func RoleScript(ctx context.Context, first *pgx.Conn) (string, error) {
 	for _, s := range statements {
 		sql := strings.Replace(s.SQL, `"`+database+`"`, `:"DBNAME"`, 1) + ";\n"
 		switch {
-		case strings.HasPrefix(s.Role, keyActors) || strings.HasPrefix(sql, "CREATE ROLE "+keyActors):
 		case s.Role == login && !strings.HasPrefix(sql, "GRANT"):
 			if login == config.SystemUser { // what it owns needs its powers, but nobody needs to log in
 				sql = password.ReplaceAllString(sql, "PASSWORD NULL") + "ALTER ROLE " + login + " NOLOGIN;\n"
@@ -207,9 +213,6 @@ func RoleScript(ctx context.Context, first *pgx.Conn) (string, error) {
 	}
 	return strings.Join(script, "") + "COMMIT;\n", err
 }
-
-// keyActors begins the names of the roles that cleave.key_actor makes.
-const keyActors = "cleave_keys_"
 
 var password = regexp.MustCompile(`PASSWORD '[^']*'`)
 

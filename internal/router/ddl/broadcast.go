@@ -45,6 +45,10 @@ func (b *broadcast) run() (tag string, err error) {
 		return "", err
 	}
 	b.before = slices.Concat([]wire.Query{b.Broadcasting()}, b.keys.Before, b.before)
+	if tree, _ := b.r.Tree(); tree.GetReassignOwnedStmt() != nil {
+		b.before = append(b.before, wire.Text(`SELECT cleave.lend_schema($1, true)`, b.Token()))
+		b.after = append(b.after, wire.Text(`SELECT cleave.lend_schema($1, false)`, b.Token()))
+	}
 	fromNew, byCall := b.fillsColumn(b.r)
 	if b.draws = fromNew || byCall; b.draws {
 		if err := b.sequences.BeforeFill(b.stores); err != nil {

@@ -45,3 +45,32 @@ BEGIN
             HINT = 'Alter it in one store at a time, on a direct connection. A managed store''s own needs no change.';
     END IF;
 END $$;
+
+-- The roles that a later store has been seen to share with the first. Its others are its team's own.
+CREATE TABLE cleave.shared_roles (role oid PRIMARY KEY);
+
+-- Takes the names of the first store's roles, and returns the shared ones that it no longer has.
+CREATE FUNCTION cleave.note_shared_roles(names text[]) RETURNS SETOF oid LANGUAGE sql SET search_path = pg_catalog, pg_temp AS $$
+    INSERT INTO cleave.shared_roles SELECT oid FROM pg_roles JOIN unnest(names) name ON rolname = name::name EXCEPT TABLE cleave.shared_roles ORDER BY 1 ON CONFLICT DO NOTHING;
+    SELECT role FROM cleave.shared_roles JOIN pg_roles ON oid = role WHERE rolname NOT IN (SELECT unnest(names)) AND rolname <> current_user AND role <> 10;
+$$;
+
+-- A role that owns something here, or has a privilege, cannot be dropped. That includes one which the first store has renamed.
+CREATE FUNCTION cleave.retire_role(gone oid) RETURNS void LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
+BEGIN
+    DELETE FROM cleave.shared_roles WHERE role = gone;
+    BEGIN
+        EXECUTE 'DROP ROLE ' || gone::regrole;
+    EXCEPTION WHEN dependent_objects_still_exist THEN
+        EXECUTE format('ALTER ROLE %s NOLOGIN', gone::regrole);
+    END;
+END $$;
+REVOKE ALL ON FUNCTION cleave.note_shared_roles, cleave.retire_role FROM PUBLIC;
+
+-- REASSIGN OWNED also passes on the role's functions in this schema, which takes the right to create here. A router lends that
+-- around the statement, which runs no code. No other transaction sees it.
+CREATE FUNCTION cleave.lend_schema(given text, lent boolean) RETURNS void LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
+BEGIN
+    PERFORM cleave.require_token(given);
+    PERFORM cleave.run_own_ddl(CASE WHEN lent THEN 'GRANT CREATE ON SCHEMA cleave TO PUBLIC' ELSE 'REVOKE CREATE ON SCHEMA cleave FROM PUBLIC' END);
+END $$;

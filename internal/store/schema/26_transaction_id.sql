@@ -9,7 +9,7 @@ BEGIN
     PERFORM set_config('cleave.xact', cleave.time_signature('id ' || id) || id, true);
 END $$;
 
-CREATE FUNCTION cleave.pg_current_xact_id() RETURNS xid8 LANGUAGE plpgsql STABLE SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
+CREATE FUNCTION cleave.first_id() RETURNS xid8 LANGUAGE plpgsql STABLE SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
 DECLARE
     setting text := current_setting('cleave.xact', true);
 BEGIN
@@ -22,4 +22,6 @@ BEGIN
     RETURN pg_current_xact_id();
 END $$;
 
-CREATE FUNCTION cleave.txid_current() RETURNS bigint LANGUAGE sql STABLE RETURN cleave.pg_current_xact_id()::text::bigint;
+-- The built-in ones are never reached, but PostgreSQL checks the caller's right to them.
+CREATE FUNCTION cleave.pg_current_xact_id() RETURNS xid8 LANGUAGE sql STABLE RETURN coalesce(cleave.first_id(), pg_catalog.pg_current_xact_id());
+CREATE FUNCTION cleave.txid_current() RETURNS bigint LANGUAGE sql STABLE RETURN coalesce(cleave.first_id()::text::bigint, pg_catalog.txid_current());

@@ -44,9 +44,9 @@ CREATE FUNCTION cleave.enable_native_triggers(key oid) RETURNS void LANGUAGE sql
 $$;
 
 -- PostgreSQL runs a key's checks and actions as the table's owner, free of row security. Where row security binds the owner too,
--- that takes a role with the owner's privileges and BYPASSRLS.
+-- that takes a role with the owner's privileges and BYPASSRLS. Each server has its own, by the owner's OID, since a name can pass to another role.
 CREATE FUNCTION cleave.unbound_owner(relation oid) RETURNS name LANGUAGE sql STABLE SET search_path = pg_catalog, pg_temp AS $$
-    SELECT CASE WHEN relforcerowsecurity AND NOT (rolsuper OR rolbypassrls) THEN 'cleave_keys_' || md5(relowner::regrole::text) ELSE rolname END
+    SELECT CASE WHEN relforcerowsecurity AND NOT (rolsuper OR rolbypassrls) THEN 'cleave_keys_' || md5('oid ' || relowner) ELSE rolname END
     FROM pg_class c JOIN pg_roles r ON r.oid = relowner WHERE c.oid = relation
 $$;
 
@@ -58,7 +58,7 @@ DECLARE
 BEGIN
     IF to_regrole(actor) IS NULL THEN
         EXECUTE format('CREATE ROLE %s NOLOGIN BYPASSRLS IN ROLE %s', actor, owner);
-    ELSIF NOT pg_has_role(to_regrole(actor), owner, 'MEMBER') THEN -- the owner has been dropped and made again
+    ELSIF NOT pg_has_role(to_regrole(actor), owner, 'MEMBER') THEN -- somebody has revoked it
         EXECUTE format('GRANT %s TO %s', owner, actor);
     END IF;
     RETURN to_regrole(actor);

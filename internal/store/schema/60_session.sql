@@ -129,7 +129,7 @@ BEGIN ATOMIC
     UNION ALL
     (SELECT DISTINCT ON (1) lower(split_part(item, '=', 1)), substr(item, strpos(item, '=') + 1), true
     FROM pg_catalog.pg_db_role_setting, unnest(setconfig) item
-    WHERE setrole IN (0, (SELECT oid FROM pg_catalog.pg_roles WHERE rolname = session_user))
+    WHERE setrole IN (0, to_regrole(quote_ident(session_user)))
         AND setdatabase IN (0, (SELECT oid FROM pg_catalog.pg_database WHERE datname = current_database()))
         AND split_part(item, '=', 1) LIKE '%.%' AND split_part(item, '=', 1) !~* '^(pg_stat_statements|auto_explain|pgaudit|cleave)\.'
         -- These stand for the first store's configuration, whose custom settings are not listed there either.

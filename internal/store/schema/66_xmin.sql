@@ -18,7 +18,7 @@ $$;
 -- Goes around xmin outside the first store, once the client has been told its transaction's id.
 CREATE FUNCTION cleave.other_xmin(version anyelement) RETURNS anyelement LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
 BEGIN
-    IF version::text IN (pg_current_xact_id_if_assigned()::xid::text, cleave.pg_current_xact_id()::xid::text) THEN
+    IF version::text IN (pg_current_xact_id_if_assigned()::xid::text, cleave.first_id()::xid::text) THEN
         PERFORM cleave.doom('0A000', 'the transaction''s id is the first store''s, and would not match the xmin of its rows in another',
             'Keep the id in a column, and compare with that. If xmin is only a row''s version, list the table in row_versions.');
     END IF;

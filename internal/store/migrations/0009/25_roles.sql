@@ -1,0 +1,1 @@
+CREATE TABLE cleave.shared_roles (role oid PRIMARY KEY);
