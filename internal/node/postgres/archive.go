@@ -142,7 +142,7 @@ func (s *Server) Restore(ctx context.Context, r Recovery) error {
 		}
 		err := s.singleIn(ctx, dir, s.cluster.Database, r.Then+"\n", "restore_command="+strings.ReplaceAll(from.Shell(), "%", "%%")+" archive-get %f %p",
 			"recovery_target_name="+r.Point, fmt.Sprint("recovery_target_timeline=", r.Timeline), "recovery_target_action=promote",
-			"hot_standby=off", "default_transaction_read_only=off", "search_path=pg_catalog", "log_min_error_statement=panic", "log_statement=none")
+			"hot_standby=off", "password_encryption=scram-sha-256", "default_transaction_read_only=off", "search_path=pg_catalog", "log_min_error_statement=panic", "log_statement=none")
 		if err != nil {
 			return err
 		}
