@@ -35,6 +35,9 @@ type Conn struct {
 	// Encoding is the client_encoding in which the server will read the next statement. Whoever queues a change sets it.
 	Encoding string
 
+	// Preface, if set, goes once ahead of the next query that has parameters.
+	Preface *Query
+
 	Mask       func(*Query) *Query // if set, gives what to send in place of each query
 	Translator Translator          // nil if the server's OIDs are those that clients know
 

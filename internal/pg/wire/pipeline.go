@@ -66,7 +66,18 @@ type step struct {
 	then        func()  // follows that
 }
 
+// QueuePreface adds any Preface now.
+func (c *Conn) QueuePreface() {
+	if q := c.Preface; q != nil {
+		c.Preface = nil
+		c.QueueSilent(q)
+	}
+}
+
 func (c *Conn) queue(kind stepKind, q *Query, p Portal) {
+	if len(q.Params) > 0 {
+		c.QueuePreface()
+	}
 	s := step{kind: kind, origins: q.Origins, reusing: kind == relay && q.Once && q.Reusable == q.SQL && q.SQL != ""}
 	if kind == relay && q.Promise != nil && q.Promise.SQL == q.SQL {
 		s.promise = q.Promise

@@ -1,11 +1,13 @@
 package settings
 
 import (
+	"maps"
 	"regexp"
 	"slices"
 	"strings"
 
 	"cleave/internal/pg/sqlstate"
+	"cleave/internal/pg/wire"
 	"cleave/internal/router/state"
 	"cleave/internal/sql/analyze"
 	"cleave/internal/sql/catalog"
@@ -86,6 +88,32 @@ func (k *Keeper) startWith(option string) {
 	k.Settings = k.Settings.Adding(pool.StartsWith+option, k.Startup[option])
 }
 
+// backToStartup returns what must follow a RESET, since a pooled connection does not know the client's start-up values.
+// SET cannot spell them all, and an assignment would take the transaction's snapshot. Before a block has one, its connections are started with those instead.
+func (k *Keeper) backToStartup(r *state.Request) (queries []wire.Query) {
+	for _, assignment := range pool.Assignments(k.Startup, r.Local) {
+		switch name, q := string(assignment.Params[0]), asSet(assignment, r.Local); {
+		case r.Name != "" && r.Name != name:
+		case q.Params != nil && k.Tx.State == state.Explicit && !k.Tx.Queried && k.canStartWith(name):
+			k.startWith(name)
+		default:
+			queries = append(queries, q)
+		}
+	}
+	return queries
+}
+
+func (k *Keeper) canStartWith(option string) bool {
+	conns := slices.Collect(maps.Values(k.Pinned))
+	for _, p := range k.Tx.Participants() {
+		conns = append(conns, p.Conn())
+	}
+	return slices.Contains(k.Options, option) && mayStartWith(option) &&
+		!slices.ContainsFunc(conns, func(conn *pool.Conn) bool { return lacks(conn, option) })
+}
+
+func lacks(conn *pool.Conn, option string) bool { return conn != nil && !conn.StartedWith(option) }
+
 // unfelt matches the options that make no difference to the rest of a statement, unless it reads them.
 var unfelt = regexp.MustCompile(`^(synchronous_commit|client_encoding|default_transaction_\w+|(idle_\w+|transaction)_timeout|tcp_\w+|client_connection_check_interval|cleave\..*)$`)
 
@@ -111,7 +139,6 @@ var readsSetting = regexp.MustCompile(`(?i)current_setting|pg_settings|\bshow\b`
 
 // RefuseLateResets covers the connections that the session was lent before anyone was known to reset an option.
 func (k *Keeper) RefuseLateResets(r *state.Request) error {
-	lacks := func(conn *pool.Conn, name string) bool { return conn != nil && !conn.StartedWith(name) }
 	for _, name := range k.resetsIn(r.Statement, r.Query.Params) {
 		homes, err := k.Route(r.Plan, nil)
 		if err != nil {

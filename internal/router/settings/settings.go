@@ -123,26 +123,23 @@ func isReset(r *state.Request) bool {
 	return kind == pg.VariableSetKind_VAR_SET_DEFAULT || kind == pg.VariableSetKind_VAR_RESET || kind == pg.VariableSetKind_VAR_RESET_ALL
 }
 
+const standbyOption = "cleave.standby"
+
 // Set handles SET and RESET. Inside runs one that is an ordinary statement.
 func (k *Keeper) Set(r *state.Request, inside func(*txn.Participant, *state.Request) (string, error)) (string, error) {
 	tx := &k.Tx
 	if r.Local && r.Alone {
 		k.Warn(sqlstate.NoActiveTransaction, "SET LOCAL can only be used in transaction blocks")
 	}
-	queries, resets := []wire.Query{r.Plain()}, isReset(r)
-	if resets { // a pooled connection does not know the client's start-up values
-		back := maps.Clone(k.Startup)
-		maps.DeleteFunc(back, func(name, _ string) bool { return r.Name != "" && name != r.Name })
-		for _, q := range pool.Assignments(back, r.Local) {
-			queries = append(queries, asSet(q, r.Local))
-		}
-	}
 	p := tx.Participant(k.NearestStore())
 	if r.Name == "seed" {
 		return inside(p, r)
 	}
-	// Unlike SET, an assignment takes a snapshot. So does pool.HideParameters, which follows RESET ALL.
-	if resets && r.Name == "" || slices.ContainsFunc(queries[1:], func(q wire.Query) bool { return q.Params != nil }) {
+	queries, resets := []wire.Query{r.Plain()}, isReset(r)
+	if resets {
+		queries = append(queries, k.backToStartup(r)...)
+	}
+	if slices.ContainsFunc(queries, func(q wire.Query) bool { return q.Params != nil }) { // unlike SET, an assignment takes a snapshot
 		if err := k.Tx.BeforeSnapshot(p); err != nil {
 			return "", err
 		}
@@ -161,7 +158,10 @@ func (k *Keeper) Set(r *state.Request, inside func(*txn.Participant, *state.Requ
 		tx.Record(l, p)
 	}
 	options := k.Env.Choices
-	if analyze.IsOption(r.Name) || r.Name == "" && len(queries) > 1 && options != (state.Choices{}) {
+	if resets && r.Name == "" {
+		byDefault, _ := k.Defaults.Value(standbyOption)
+		options.Standby, _ = analyze.ParseBool(cmp.Or(k.Startup[standbyOption], byDefault))
+	} else if analyze.IsOption(r.Name) {
 		shown, err := k.Tx.Exec(p, optionsQuery)
 		if err != nil {
 			return "", err
@@ -256,7 +256,7 @@ func (k *Keeper) LearnSettings(r *state.Request, leftovers wire.Query, take func
 	if err := take(results[1].Rows[0]); err != nil {
 		return err
 	}
-	named, assignments := namedByCalls(r), slices.Concat(r.State.Assignments, analyze.AssignmentsIn(r.SQL), state.Passed(r, analyze.AssignmentsIn))
+	named, assignments := namedByCalls(r), slices.Concat(r.State.Assignments, analyze.OwnAssignments(r.SQL, r.Query.Params), state.Passed(r, analyze.AssignmentsIn))
 	var sources map[string]state.Source
 	if !k.changed.Of(p).wroteNothing {
 		sources = k.sourcesIn(results[0], restored)

@@ -8,6 +8,7 @@ import (
 	"cleave/internal/pg/wire"
 	"cleave/internal/router/state"
 	"cleave/internal/sql/analyze"
+	"cleave/internal/sql/catalog"
 )
 
 // Sources says of which settings pg_settings.source is "session", whatever their values. A pooled connection cannot always tell, since the router
@@ -94,23 +95,15 @@ func (k *Keeper) sourcesIn(r wire.Result, restored map[string]string) map[string
 	return sources
 }
 
-// namedByCalls returns the built-in settings that a query with one row has surely set for the session.
+// namedByCalls returns the settings that a query with one row has surely set for the session.
 func namedByCalls(r *state.Request) (names []string) {
-	if r.Kind != analyze.Select || !slices.ContainsFunc(r.Settings, func(name string) bool { return !IsCustom(name) }) {
+	if r.Kind != analyze.Select {
 		return nil
 	}
-	tree, _ := r.Tree() // it has been parsed before
-	query := tree.GetSelectStmt()
-	if query.GetFromClause() != nil || query.GetWhereClause() != nil {
-		return nil
-	}
-	for _, target := range query.GetTargetList() {
-		call := target.GetResTarget().GetVal().GetFuncCall()
-		if _, function := analyze.SplitName(call.GetFuncname()); function == "set_config" && len(call.Args) == 3 {
-			if local := call.Args[2].GetAConst().GetBoolval(); local != nil && !local.Boolval {
-				names = append(names, strings.ToLower(call.Args[0].GetAConst().GetSval().GetSval()))
-			}
+	for _, a := range analyze.OwnAssignments(r.SQL, r.Query.Params) {
+		if a.Sure && !a.Local && a.Name != catalog.AnySetting && !strings.HasPrefix(a.Name, "transaction_") { // a mode is no setting of the session's
+			names = append(names, a.Name)
 		}
 	}
-	return slices.DeleteFunc(names, func(name string) bool { return name == "" || strings.HasPrefix(name, "transaction_") }) // a mode is no setting of the session's
+	return names
 }

@@ -169,8 +169,8 @@ func (tx *Tx) queueEpochs(p *Participant) error {
 	}
 	// SET, unlike set_config, takes no snapshot.
 	p.conn.QueueProof()
-	if tx.ResetAll && p.begun {
-		p.conn.QueueSilent(&pool.HideParameters)
+	if tx.ResetAll && p.begun { // this one does, so it waits for a query that would take one anyway
+		p.conn.Preface = &pool.HideParameters
 	}
 	tx.queueView(p)
 	if !p.begun && !p.reserved { // No rollback can undo this. It has a pipeline of its own, as what follows a Sync runs after an error too.

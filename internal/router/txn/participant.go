@@ -186,6 +186,9 @@ func (tx *Tx) Open(p *Participant) error {
 			return err
 		}
 	}
+	if tx.Queried { // ahead of any savepoint of the router's own, which could undo it
+		p.conn.QueuePreface()
+	}
 	tx.session.Opened(p)
 	return nil
 }

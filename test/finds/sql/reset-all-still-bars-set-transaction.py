@@ -1,16 +1,18 @@
 #!/usr/bin/python3
-# Expected to fail.
-"""BEGIN; RESET ALL; SET TRANSACTION ISOLATION LEVEL still gets a false 25001, as does RESET search_path after the option -c search_path=a,b.
-
-Promise: T1. The fix e8474eae covers neither; 04ecc954 has it too.
-Cause: asSet falls back to SELECT set_config for a list that is empty or has no space after its comma. CONTROL=1 resets work_mem.
+"""RESET takes no snapshot, so SET TRANSACTION may follow it, and the first query sees what has committed since. That holds for RESET ALL,
+and for a start-up value that SET would spell otherwise. Promise: T1. CONTROL=1 resets work_mem.
 """
 from pair import pair
 from rig import CONTROL, answer, connect
 
-with pair("CREATE TABLE a_t (id int PRIMARY KEY)", s2="") as p:
-    for name, options in (("ALL", ""), ("search_path", "-c search_path=app,public")):
-        sql = f"BEGIN; RESET {'work_mem' if CONTROL else name}; SET TRANSACTION ISOLATION LEVEL REPEATABLE READ"
-        got, expected = (answer(connect(dsn, options=options), sql) for dsn in p.dsns)
-        p.judge(sql, expected, got)
+PATH = "-c search_path=app,public"
+
+with pair("CREATE TABLE a_t (id int); CREATE TABLE t (id int)", s2="") as p:
+    for name, options in ("ALL", ""), ("search_path", PATH), ("ALL", PATH), ("ALL", "-c cleave.standby=on -c app.who=é"):
+        reset = f"RESET {'work_mem' if CONTROL else name}"
+        for start in f"BEGIN; {reset}; SET TRANSACTION ISOLATION LEVEL REPEATABLE READ", f"BEGIN ISOLATION LEVEL REPEATABLE READ; {reset}":
+            ours, theirs = (connect(dsn, options=options) for dsn in p.dsns)
+            for sql in "SET search_path = public", start, "SHOW search_path", "SELECT count(*) FROM a_t", "SELECT count(*) FROM t", "COMMIT", "SHOW search_path":
+                p.judge(f"{options} {start}: {sql}", answer(theirs, sql), answer(ours, sql))
+                p.both("INSERT INTO a_t VALUES (1); INSERT INTO t VALUES (1)")
     p.finish()
