@@ -162,13 +162,11 @@ func TestOneNowInEveryStore(t *testing.T) {
 		require.Equal(t, sqlstate.Retry, c.routedCode(late...))
 		require.Empty(t, c.routedCode(late...))
 		require.Equal(t, sqlstate.Unsupported, c.routedCode(`BEGIN; SELECT c_own(0)`, `SELECT b_own(0)`))
-		slowly := func() string {
+		for range 2 { // a time from after the pause would divide by zero
 			require.Empty(t, c.routedCode(`BEGIN`))
-			time.Sleep(300 * time.Millisecond)
-			return c.routedCode(`SELECT c_own(0) AS slowly`, `COMMIT`)
+			time.Sleep(2 * time.Second)
+			require.Empty(t, c.routedCode(`SELECT c_own(0) AS slowly, 1 / (clock_timestamp() - now() > '300 ms')::int`, `COMMIT`))
 		}
-		require.Equal(t, sqlstate.Retry, slowly())
-		require.Empty(t, slowly())
 	})
 
 	t.Run("a client cannot choose the time", func(t *testing.T) {

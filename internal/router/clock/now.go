@@ -26,17 +26,14 @@ import (
 //
 // Any other store is given it: a statement takes it as a parameter, and stored code through cleave.set_time. That misses a keyword
 // such as CURRENT_TIMESTAMP in the first store's definitions, which stay as clients wrote them. A transaction that runs such code
-// must take its time from that store. See now_reserve.go. In a crowd the router goes by habit.
+// must take its time from that store. See now_reserve.go. For a need that the schema does not show, the router goes by habit.
 
 const (
 	// clockSlack is how long after BEGIN a store's time still counts as BEGIN's.
 	clockSlack = 5 * time.Millisecond
 
-	// lateLimit is the same for a transaction that finds out only later that it needs a store's time.
-	lateLimit = 100 * time.Millisecond
-
-	// pauseLimit leaves time to begin in a store before that.
-	pauseLimit = lateLimit / 2
+	// pauseLimit is how long a client may be silent after BEGIN before its transaction stops waiting to see where it will run.
+	pauseLimit = 100 * time.Millisecond
 
 	firstGuesses = 32   // transactions of a new kind that take the first store's time, in case they need it
 	habitLength  = 4096 // transactions that take a store's time after the last one that needed it
@@ -132,12 +129,11 @@ type moment struct {
 	loose     bool // only deferred statements have read it, and they can still be given another
 	retimed   bool
 
-	asked  time.Duration // after BEGIN, when the present statement came
-	second time.Time     // when the second came, if the first was in time; any store that has begun by then is in time too
+	// underWay is since when it is too late to begin in a store for its time: a statement has been answered, or the client has paused.
+	underWay time.Time
 
 	unasked *txn.Participant   // whose time could have come with a statement
 	ahead   bool               // a store has begun before the first statement
-	prompt  bool               // its client was seen to speak before pauseLimit
 	paused  bool               // its client was still silent at pauseLimit
 	spares  []*txn.Participant // begun then, in case it needs their time
 }
@@ -149,28 +145,7 @@ type habit struct {
 	toldLate  atomic.Pointer[store.Store] // has been told their time only after they had locked rows there
 	left      atomic.Int32                // transactions that will take their time from OwnTime
 	deferring atomic.Int32                // and those that will although they begin by deferring
-	retimes   atomic.Int32                // rises with each of those that has locked a row after all, and falls with the others
 }
-
-// A kind of which more than one in retimeWeight goes on to lock a row keeps guessing in a crowd, which for such a mix is
-// more likely a stall than a sale. It would be too late for the store's time afterwards.
-const (
-	retimeWeight = 8
-	oftenRetimed = 4 * retimeWeight
-	maxRetimes   = 4 * oftenRetimed
-)
-
-// noteDeferring follows a transaction that began by deferring. A lost update only delays the habit.
-func (h *habit) noteDeferring(tookTime bool) {
-	if n := h.retimes.Load(); tookTime {
-		h.retimes.Store(min(n+retimeWeight-1, maxRetimes))
-	} else if n > 0 {
-		h.retimes.Store(n - 1)
-	}
-}
-
-// guessesInACrowd says whether its deferring transactions have lately needed a store's time often.
-func (h *habit) guessesInACrowd() bool { return h.retimes.Load() > oftenRetimed }
 
 // timeMemo is kept with a plan.
 type timeMemo struct {
@@ -199,6 +174,9 @@ func (c *Clock) timeMemoOf(plan *analyze.Plan) *timeMemo {
 
 // ShareTime makes a statement see its transaction's time.
 func (c *Clock) ShareTime(r *state.Request) error {
+	if r.Kind == analyze.Lock && c.habit == nil { // which may wait
+		c.reserveAhead()
+	}
 	if !state.RunsQuery(r) {
 		return nil
 	}
@@ -211,13 +189,7 @@ func (c *Clock) ShareTime(r *state.Request) error {
 	if !timed && r.Alone && r.Time.Cascades == nil && r.Kind != analyze.DDL && !c.spreadsWords(r) {
 		return c.equateStatementTime(r)
 	}
-	if c.habit != nil && c.second.IsZero() && c.asked <= lateLimit {
-		c.second = time.Now()
-	}
-	if c.asked = time.Since(c.Tx.Started); c.habit == nil {
-		if c.delayIsOwn() {
-			c.asked = 0
-		}
+	if c.habit == nil {
 		if err := c.chooseClock(r); err != nil {
 			return err
 		}
@@ -326,11 +298,21 @@ func (c *Clock) spansStores(r *state.Request) bool {
 	return len(homes) > 1
 }
 
+// beginsAt says whether a first statement is sure to begin its transaction in a store.
+func (c *Clock) beginsAt(r *state.Request, at *store.Store) bool {
+	return c.RunsOnlyAt(r.Plan, at) && (!r.Opaque || at.Index == 0)
+}
+
 // chooseClock comes before a transaction's first statement.
 func (c *Clock) chooseClock(r *state.Request) error {
 	tx := &c.Tx
 	c.habit = c.timeMemoOf(r.Plan).habit
-	c.chooseSpare(c.habit.left.Load() > 0 && tx.Isolation != txn.Serializable)
+	var foreseen []*store.Store
+	if !r.Alone && (len(tx.View.Owners) > 1 || tx.View.AnyMoving()) {
+		foreseen = c.foreseen()
+	}
+	defer c.reserveAll(slices.DeleteFunc(slices.Clone(foreseen), func(at *store.Store) bool { return c.beginsAt(r, at) }))
+	c.chooseSpare(c.habit.left.Load() > 0 && tx.Isolation != txn.Serializable, foreseen)
 	if c.from != nil && c.from.Lost() && c.from.OnlyBegun() && len(tx.Log) == 0 { // see AwaitFirstQuery
 		c.Tx.Drop(c.from)
 	}
@@ -348,21 +330,20 @@ func (c *Clock) chooseClock(r *state.Request) error {
 	likely := (moving || len(c.Tx.View.Owners) > 1) && (left > firstGuesses || left > 0 && !c.late)
 	if likely {
 		c.habit.left.Add(-1)
-	} else {
-		at = c.Stores.First()
+	} else if at = nil; !c.late && !r.Alone && len(foreseen) > 0 {
+		at = foreseen[0]
 	}
 	switch {
-	case !likely && (c.late || r.Alone || !c.mightNeedFirst()):
-	case tx.Isolation == txn.Serializable || !at.Last().Valid() || c.missed(at) || !moving && c.RunsOnlyAt(r.Plan, at) && (!r.Opaque || at.Index == 0):
-	case !r.Alone && c.mayReserve(at) && tx.Participant(at).Conn() == nil:
-		if c.reserve(at, NowQuery); c.from != nil {
+	case at == nil || tx.Isolation == txn.Serializable || !c.isUp(at) || c.missed(at) || !moving && c.beginsAt(r, at):
+	case c.mayReserve(at) && c.mayAskTime() && !tx.BegunAt(at):
+		if c.takeReserved(at); c.from != nil {
 			return nil
 		}
 		if !likely || !at.Last().Valid() {
 			break
 		}
 		fallthrough
-	case likely || tx.BegunAt(at) || tx.Isolation == txn.RepeatableRead: // which begins in every store
+	case likely || tx.BegunAt(at) || c.Pinned[at] != nil || tx.Isolation == txn.RepeatableRead: // which begins in every store
 		c.from = tx.Participant(at)
 		err := c.readClock()
 		c.unused = true
@@ -375,19 +356,23 @@ func (c *Clock) chooseClock(r *state.Request) error {
 }
 
 // chooseDeferredClock is chooseClock for a first statement that is rehearsed. Its transaction needs no store's time unless
-// its statements run after all. So in a crowd, where each guess would cost a new connection, only what its kind has needed
-// while deferring counts.
+// its statements run after all. So in a crowd only what its kind has needed while deferring is worth a wait for a connection.
 func (c *Clock) chooseDeferredClock(r *state.Request) error {
-	tx := &c.Tx
+	tx, foreseen := &c.Tx, c.foreseen()
+	defer c.reserveAll(foreseen)
 	c.habit, c.deferring = c.timeMemoOf(r.Plan).habit, true
-	guesses := c.habit.left.Load() > 0 && c.habit.left.Add(-1) >= 0 && (c.habit.guessesInACrowd() || !c.deferral.Crowded())
+	guesses := c.habit.left.Load() > 0 && c.habit.left.Add(-1) >= 0 && !c.deferral.Crowded()
 	needs := c.habit.deferring.Load() > 0 && c.habit.deferring.Add(-1) >= 0 || guesses
-	c.chooseSpare(needs)
-	if c.from != nil && c.from.OnlyBegun() && (c.from.Lost() || !needs && len(tx.Log) == 0) { // see AwaitFirstQuery
-		c.Tx.Drop(c.from)
+	c.chooseSpare(needs, foreseen)
+	if p := c.from; p != nil && p.OnlyBegun() && (p.Lost() || !needs && len(tx.Log) == 0 && !slices.Contains(foreseen, p.Store)) { // see AwaitFirstQuery
+		c.Tx.Drop(p)
 	}
-	if at := c.habit.ownTime.Load(); c.from == nil && needs && at.Last().Valid() && !c.missed(at) {
+	switch at := c.habit.ownTime.Load(); {
+	case c.from != nil:
+	case needs && at.Last().Valid() && !c.missed(at):
 		c.from = tx.Participant(at)
+	case len(foreseen) > 0 && c.mayReserve(foreseen[0]) && c.mayAskTime():
+		c.takeReserved(foreseen[0])
 	}
 	return c.readClock()
 }
@@ -402,7 +387,7 @@ func (c *Clock) Retime(at *store.Store) error {
 	if c.retimed = true; c.from == p {
 		return nil
 	}
-	if time.Since(c.Tx.Started) > lateLimit && !p.Begun() {
+	if c.missed(at) {
 		c.retimed = false
 		return nil
 	}
@@ -420,8 +405,7 @@ func (c *Clock) End(bool) {
 		c.lateFor = nil
 	}
 	if tx := &c.Tx; c.deferring {
-		c.habit.noteDeferring(c.own)
-		c.avoidedFirst = c.habit.deferring.Load() <= 0 && !c.habit.guessesInACrowd()
+		c.avoidedFirst = c.habit.deferring.Load() <= 0
 		c.usedFirst = !c.avoidedFirst
 	} else if tx.State == state.Explicit && tx.Last != nil && c.habit != nil {
 		c.avoidedFirst = tx.Last.Store.Index != 0 && c.habit.left.Load() <= 0 && !tx.ChangedSchema
@@ -524,6 +508,9 @@ func (c *Clock) ReadIn(at *store.Store) error {
 		return e
 	default:
 		c.from, c.now = p, nil
+		if p.Reserved() { // which may turn out to be lost
+			return c.ReadIn(at)
+		}
 	}
 	c.own, c.read, c.loose = true, true, false
 	return nil
@@ -539,7 +526,7 @@ func binaryTime(t time.Time) []byte {
 var NowQuery = wire.Query{SQL: `SELECT CURRENT_TIMESTAMP`, ResultFormats: []int16{pgtype.BinaryFormatCode}}
 
 func (c *Clock) readClock() error {
-	if c.unused = false; c.now == nil && c.from != nil && c.from.Reserved() && c.mayReserve(c.from.Store) {
+	if c.unused = false; c.now == nil && c.from != nil && c.from.Reserved() && c.mayAskTime() {
 		c.readReserved()
 	}
 	switch from := c.from; {

@@ -3,10 +3,12 @@ package clock
 import (
 	"cmp"
 	"context"
+	"slices"
 	"time"
 
 	"cleave/internal/router/state"
 	"cleave/internal/router/txn"
+	"cleave/internal/sql/analyze"
 	"cleave/internal/store"
 	"cleave/internal/store/pool"
 )
@@ -20,44 +22,60 @@ func (c *Clock) AwaitFirstQuery(clientSpeaks func(within time.Duration) bool) {
 	if tx.State != state.Explicit || tx.Failed || c.habit != nil || c.paused {
 		return
 	}
-	pauses := func() bool {
-		c.prompt = clientSpeaks(max(time.Until(tx.Started.Add(pauseLimit)), clockSlack))
-		return !c.prompt
-	}
 	if !c.late {
 		if c.late = !clientSpeaks(clockSlack); !c.late {
 			return
 		}
 		unlikely := !c.mayNeedOwnTime() || !c.usedFirst && c.deferral.Crowded() // or too many would guess at once
-		if first := c.Stores.First(); c.lateFor == nil && c.Pinned[first] == nil && tx.Isolation != txn.Serializable && c.mightNeedFirst() {
-			c.reserve(first)
-			c.ahead = c.from != nil
-		} else if len(tx.Participants()) == 0 && (c.lateFor != nil || !c.avoidedFirst && (!unlikely || pauses())) {
-			c.from = c.beginAhead(cmp.Or(c.lateFor, c.Stores.First()), false)
-			c.ahead = c.from != nil
+		if c.reserveAhead(); c.from == nil && (c.lateFor != nil || !unlikely) {
+			c.guessAhead()
 		}
 	}
+	if c.paused = !clientSpeaks(max(time.Until(tx.Started.Add(pauseLimit)), clockSlack)); !c.paused {
+		return
+	}
+	c.guessAhead()
 	for needed := range c.neededClocks.Range {
 		at, _ := needed.(*store.Store)
-		if tx.BegunAt(at) {
-			continue
+		if p := c.beginAhead(at, at == c.lateFor || at == c.lastNeeded); p != nil {
+			c.spares = append(c.spares, p)
 		}
-		if c.paused = c.paused || pauses(); !c.paused {
-			return
-		}
-		likely := at == c.lateFor || at == c.lastNeeded
-		if !likely && tx.Last != nil && time.Since(tx.Started) > lateLimit { // a LOCK has waited; any other delay is the router's own
-			continue
-		}
-		if p := c.beginAhead(at, likely); p != nil {
+	}
+	c.getUnderWay()
+}
+
+// reserveAhead comes when the first statement that could read the time will be late.
+func (c *Clock) reserveAhead() {
+	stores := c.foreseen()
+	if c.lateFor != nil {
+		stores = slices.Insert(stores, 0, c.lateFor)
+	}
+	c.reserveAll(stores)
+	for i, at := range stores {
+		switch p := c.Tx.Participant(at); {
+		case p.Conn() == nil || p == c.from || c.Tx.Isolation == txn.Serializable:
+		case i == 0 && c.from == nil:
+			c.from, c.ahead = p, true
+		default:
 			c.spares = append(c.spares, p)
 		}
 	}
 }
 
+// guessAhead begins in the store that the session's last transactions point to.
+func (c *Clock) guessAhead() {
+	if c.from == nil && !c.Tx.Connected() && (c.lateFor != nil || !c.avoidedFirst) {
+		c.from = c.beginAhead(cmp.Or(c.lateFor, c.Stores.First()), false)
+		c.ahead = c.from != nil
+	}
+}
+
 // beginAhead returns nil if the store cannot be had in time. Only a likely need is worth a wait for a connection.
 func (c *Clock) beginAhead(at *store.Store, likely bool) *txn.Participant {
-	inTime, cancel := context.WithTimeout(c.Tx.Context(), max(time.Until(c.Tx.Started.Add(lateLimit)), pauseLimit)) // the client's statement waits behind this guess
+	if c.missed(at) || c.Tx.Participant(at).Conn() != nil {
+		return nil
+	}
+	inTime, cancel := context.WithTimeout(c.Tx.Context(), pauseLimit) // the client's statement waits behind this guess
 	defer cancel()
 	if at.AwaitUnlessDown(inTime) != nil || !likely && c.Pools.Busy(at, c.Login, pool.Starting) {
 		return nil
@@ -70,30 +88,39 @@ func (c *Clock) beginAhead(at *store.Store, likely bool) *txn.Participant {
 	return p
 }
 
-// chooseSpare takes the time of the spare that the transaction's habit names, if it is wanted, and gives up the others.
-func (c *Clock) chooseSpare(wanted bool) {
+// chooseSpare takes the time of the spare that the transaction's habit names, if it is wanted, and gives up those that nothing points to.
+func (c *Clock) chooseSpare(wanted bool, foreseen []*store.Store) {
 	for _, p := range c.spares {
 		if wanted && p.Store == c.habit.ownTime.Load() && !p.Lost() {
 			c.from = p
-		} else if p.OnlyBegun() {
+		} else if p.OnlyBegun() && p != c.from && p != c.Tx.Last && !slices.Contains(foreseen, p.Store) {
 			c.Tx.Drop(p)
 		}
 	}
 	c.spares = nil
 }
 
-// missed says whether the client's pause has made it too late to take a store's time.
-func (c *Clock) missed(at *store.Store) bool {
-	return c.paused && time.Since(c.Tx.Started) > lateLimit && !c.Tx.BegunAt(at)
+// Answered follows each statement, also one that has failed.
+func (c *Clock) Answered(r *state.Request) {
+	if c.Tx.State != state.NoTransaction && (c.habit != nil || r.Kind == analyze.Lock && c.Tx.Connected()) {
+		c.getUnderWay()
+	}
 }
 
-// delayIsOwn says, at a transaction's first statement, whether only the router has taken any time since it began.
-func (c *Clock) delayIsOwn() bool {
-	tx := &c.Tx
-	return tx.Alone || !tx.Connected() && (tx.State == state.Implicit || (!c.late || c.prompt) && tx.Last == nil && len(tx.Log) == 0)
+func (c *Clock) getUnderWay() {
+	if c.underWay.IsZero() {
+		c.underWay = time.Now()
+	}
+}
+
+// missed says whether the transaction got under way without a store. How long the router or the stores have taken plays no part.
+func (c *Clock) missed(at *store.Store) bool {
+	return !c.underWay.IsZero() && !slices.ContainsFunc(c.Tx.Participants(), func(p *txn.Participant) bool {
+		return p.Store == at && (p.Begun() || p.Reserved()) && p.Began().Before(c.underWay)
+	})
 }
 
 // tooLateFor says whether a participant's own time can no longer become the transaction's.
 func (c *Clock) tooLateFor(p *txn.Participant) bool {
-	return c.from != p && (c.read || c.asked > lateLimit && (!p.Begun() || p.Began().Sub(c.Tx.Started) > lateLimit && p.Began().After(c.second)))
+	return c.from != p && (c.read || c.missed(p.Store))
 }

@@ -7,30 +7,70 @@ import (
 
 	"cleave/internal/pg/wire"
 	"cleave/internal/router/state"
+	"cleave/internal/sql/catalog"
 	"cleave/internal/store"
 	"cleave/internal/store/pool"
 )
 
-// Where the first store has code that reads its own time, a transaction takes that time in case it comes to such code. Most never do, so
-// it only reserves a participant there, and does without if the store's lease runs out meanwhile or half of the pool is in use.
+// Where a store has code that reads its own time, a transaction takes that time in case it comes to such code. Most never do, so
+// it only reserves a participant there, and does without if the store's lease runs out meanwhile or it has no connections to spare.
 
 // leaseCheck is how soon a wait notices that.
 const leaseCheck = 20 * time.Millisecond
 
-// mayReserve is false where a snapshot would come too early, or the session has its own connection.
-func (c *Clock) mayReserve(at *store.Store) bool {
-	tx := &c.Tx
-	return !tx.Alone && !tx.KeepsSnapshot() && c.Pinned[at] == nil && !slices.ContainsFunc(tx.Log, func(l state.Logged) bool { return l.Mode })
+// foreseen returns the stores that have such code, the likeliest to be needed first. Most statements can do without a default's.
+func (c *Clock) foreseen() (stores []*store.Store) {
+	v, first := c.Tx.View, c.Stores.First()
+	for _, at := range v.Owners {
+		if at != first && v.Analyzer.UnsharedOn(func(table *catalog.Relation) bool { return v.Place(table.Group).Store == at }) {
+			stores = append(stores, at)
+		}
+	}
+	if c.mayNeedOwnTime() {
+		return slices.Insert(stores, 0, first)
+	} else if v.Analyzer.KeywordOn(c.mayBeInFirst, true) {
+		return append(stores, first)
+	}
+	return stores
 }
 
-// mightNeedFirst says whether any transaction is worth a reserve.
-func (c *Clock) mightNeedFirst() bool {
-	return len(c.Tx.View.Owners) > 1 && c.mayNeedOwnTime() && !c.deferral.Crowded() && c.Pools.Ample(c.Stores.First(), c.Login)
+// mayReserve is false where the session has its own connection.
+func (c *Clock) mayReserve(at *store.Store) bool { return !c.Tx.Alone && c.Pinned[at] == nil }
+
+// mayAskTime is false where a reserve's snapshot would come too early.
+func (c *Clock) mayAskTime() bool {
+	return !c.Tx.KeepsSnapshot() && !slices.ContainsFunc(c.Tx.Log, func(l state.Logged) bool { return l.Mode })
 }
 
-// reserve makes a store's time the transaction's, if it can. The last of any queries is NowQuery.
+// reserveAll keeps it open to the transaction to take any of those stores' time.
+func (c *Clock) reserveAll(stores []*store.Store) {
+	for _, at := range stores {
+		if c.mayReserve(at) {
+			c.reserve(at)
+		} else if !c.Tx.Alone {
+			c.beginAhead(at, true)
+		}
+	}
+}
+
+// takeReserved makes a store's time the transaction's, if it can.
+func (c *Clock) takeReserved(at *store.Store) {
+	if c.reserve(at, NowQuery); c.Tx.Participant(at).Reserved() {
+		c.from = c.Tx.Participant(at)
+	}
+}
+
+// isUp first takes back a lease that the router has given up for want of use.
+func (c *Clock) isUp(at *store.Store) bool {
+	for !at.Want().Valid() && at.Resting() && c.Tx.Interruption() == nil {
+		time.Sleep(time.Millisecond)
+	}
+	return at.Last().Valid()
+}
+
+// reserve does nothing if it cannot. The last of any queries is NowQuery.
 func (c *Clock) reserve(at *store.Store, queries ...wire.Query) {
-	if !at.Last().Valid() || c.Tx.Participant(at).Conn() != nil {
+	if c.missed(at) || !c.isUp(at) || !c.Pools.CanHold(at, c.Login) || c.Tx.Participant(at).Conn() != nil {
 		return
 	}
 	ctx, stop := c.whileLeased(at)
@@ -39,7 +79,7 @@ func (c *Clock) reserve(at *store.Store, queries ...wire.Query) {
 	lent := make(chan *pool.Conn)
 	go func() { // since a change of settings heeds no context
 		defer close(lent)
-		conn, err := c.Pools.Get(ctx, at, login, settings, pool.Starting)
+		conn, err := c.Pools.Get(ctx, at, login, settings, pool.Holding)
 		if err != nil {
 			return
 		}
@@ -69,8 +109,7 @@ func (c *Clock) reserve(at *store.Store, queries ...wire.Query) {
 		conn.Release()
 		return
 	}
-	c.from = c.Tx.Participant(at)
-	c.Tx.Reserve(c.from, conn, began)
+	c.Tx.Reserve(c.Tx.Participant(at), conn, began)
 	c.GiveBodiesIn(at, conn.Primary)
 	if c.KeepAwake(conn); queries != nil {
 		c.now = results[len(queries)].Rows[0][0]

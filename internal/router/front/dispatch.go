@@ -102,6 +102,7 @@ func (s *session) dispatchOnce(r *state.Request) (tag string, err error) {
 		defer s.Tx.NoteStatement(nil)
 	}
 	defer s.Tx.EndReads()
+	defer s.Clock.Answered(r)
 	s.BeginImplicit()
 	s.Tx.Alone = r.Alone && r.Kind != analyze.Begin
 	s.Deferral.Meet(r)

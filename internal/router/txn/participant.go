@@ -100,6 +100,10 @@ func (tx *Tx) Connect(p *Participant) error {
 		if err := tx.borrow(p); err != nil {
 			return err
 		}
+	} else if p.reserved {
+		if err := p.conn.Employ(tx.ctx, tx.poolClaim(), tx.GroupUnderWay()); err != nil {
+			return err
+		}
 	}
 	tx.Claim(p.conn)
 	g, err := p.Store.AwaitBriefly(tx.ctx)
@@ -128,14 +132,17 @@ func (tx *Tx) translate(conn *pool.Conn, at *store.Store) error {
 	return err
 }
 
-func (tx *Tx) borrow(p *Participant) (err error) {
-	claim := pool.Starting
+func (tx *Tx) poolClaim() pool.Claim {
 	if tx.Connected() {
-		claim = pool.Joining
+		return pool.Joining
 	} else if tx.Alone {
-		claim = pool.Alone
+		return pool.Alone
 	}
-	if p.conn, err = tx.session.Borrow(p.Store, claim); p.conn != nil {
+	return pool.Starting
+}
+
+func (tx *Tx) borrow(p *Participant) (err error) {
+	if p.conn, err = tx.session.Borrow(p.Store, tx.poolClaim()); p.conn != nil {
 		tx.noteHeld(p.Store, p.conn)
 	}
 	if err != nil {

@@ -2,6 +2,7 @@ package analyze
 
 import (
 	"slices"
+	"strings"
 
 	pg "github.com/pganalyze/pg_query_go/v6"
 
@@ -12,6 +13,7 @@ import (
 type storedTime struct {
 	spells, statement bool
 	own               []*catalog.Relation // whose own code has a keyword that no store replaces
+	unshared          []*catalog.Relation // beside which a function may run one
 
 	anyText           bool                // a function runs a text that cannot be known, and so counts as having a keyword
 	anywhere          bool                // code that has a keyword may run in any store
@@ -33,6 +35,19 @@ func (c *Cache) OwnClockOn(has func(*catalog.Relation) bool) bool {
 	return slices.ContainsFunc(c.storedTime().own, has)
 }
 
+// UnsharedOn is OwnClockOn, and also counts the functions that may have such a keyword.
+func (c *Cache) UnsharedOn(has func(*catalog.Relation) bool) bool {
+	return c.OwnClockOn(has) || slices.ContainsFunc(c.storedTime().unshared, has)
+}
+
+func (c *Cache) mayKeepKeyword(f *catalog.Function) bool {
+	if !c.hasKeyword(f) || f.Extension == "moddatetime" {
+		return false
+	}
+	return f.Extension != "" || f.Language != "sql" && f.Language != "plpgsql" || c.keepsKeyword(f) ||
+		strings.Contains(strings.ToLower(f.Source), "query_to_xml") || slices.ContainsFunc(c.body(f).strings, defines.MatchString)
+}
+
 func (c *Cache) findStoredTime() (found storedTime) {
 	for _, f := range c.catalog.AllFunctions() {
 		if f.Builtin || f.Schema == "pg_catalog" {
@@ -40,6 +55,9 @@ func (c *Cache) findStoredTime() (found storedTime) {
 		}
 		if found.note(f.Uses) >= catalog.KeywordClock || f.Result != "trigger" && c.hasKeyword(f) {
 			found.add(c.namedBy(f))
+		}
+		if c.mayKeepKeyword(f) {
+			found.unshared = append(found.unshared, c.namedBy(f)...)
 		}
 		found.anyText = found.anyText || f.Extension == "" && f.Language == "plpgsql" && runsDynamicSQL.MatchString(f.Source) && c.body(f).pieces == anyText
 		found.spells, found.statement = found.spells || spellsTime.MatchString(f.Source), found.statement || StatementTime.MatchString(f.Source)
@@ -76,6 +94,9 @@ func (c *Cache) clockOn(r *catalog.Relation, found *storedTime) catalog.Clock {
 	for _, trigger := range r.Triggers {
 		if clock = max(clock, found.note(trigger.When)); c.hasKeyword(trigger.Function) {
 			clock = max(clock, catalog.KeywordClock)
+		}
+		if c.mayKeepKeyword(trigger.Function) {
+			found.unshared = append(found.unshared, r.Root)
 		}
 	}
 	return clock

@@ -37,9 +37,10 @@ type Claim int
 const (
 	Starting Claim = iota
 	Joining
-	Alone // a transaction of one statement
-	Aside // for a single pipeline outside the transaction
-	Batch // for the transactions of many
+	Alone   // a transaction of one statement
+	Aside   // for a single pipeline outside the transaction
+	Batch   // for the transactions of many
+	Holding // for a transaction that may never run anything there
 	warming
 	claims
 )
@@ -192,14 +193,20 @@ func (ps *Pools) GetFor(ctx context.Context, s *store.Store, login auth.Login, s
 	})
 }
 
+func (by party) await(ctx context.Context, s *store.Store, claim Claim) (*line, error) {
+	slot, err := by.role.budget.slots[claim].take(ctx, by)
+	if errors.Is(err, errBusy) {
+		return nil, sqlstate.Errorf(sqlstate.Retry, "store %s is overloaded: all of this router's connections to it are busy", s.Name)
+	}
+	return slot, err
+}
+
 func (ps *Pools) lend(ctx context.Context, to party, s *store.Store, settings *Settings, claim Claim, find func() (*Conn, error)) (*Conn, error) {
 	if g := s.Last(); g != nil {
 		to.role.budget.follow(g, ps.routers)
 	}
-	slot, err := to.role.budget.slots[claim].take(ctx, to)
-	if errors.Is(err, errBusy) {
-		return nil, sqlstate.Errorf(sqlstate.Retry, "store %s is overloaded: all of this router's connections to it are busy", s.Name)
-	} else if err != nil {
+	slot, err := to.await(ctx, s, claim)
+	if err != nil {
 		return nil, err
 	}
 	c, err := find()

@@ -48,11 +48,25 @@ func (ps *Pools) Busy(s *store.Store, login auth.Login, claim Claim) bool {
 	return !room
 }
 
-// Ample says whether half as many of a user's transactions could start as the pool allows.
-func (ps *Pools) Ample(s *store.Store, login auth.Login) bool {
+// CanHold is the only limit on Holding, for which nobody waits. Beyond half a pool, such connections leave half of the router's share free.
+func (ps *Pools) CanHold(s *store.Store, login auth.Login) bool {
 	p := ps.pool(key{store: s, user: login.User, id: login.ID})
-	n, room := p.budget.slots[Starting].lent(p)
-	return room && n < ps.size/2
+	n, _ := p.budget.slots[Holding].lent(p)
+	lent, share := p.budget.all.taken.Load(), p.budget.share.Load()
+	return n == 0 || lent < share/2 || n < ps.size/2 && lent < p.budget.all.ample.Load()
+}
+
+// Employ has a connection that was only held wait for its turn under another claim.
+func (c *Conn) Employ(ctx context.Context, claim Claim, group int) error {
+	if c.slot == nil || c.slot.of != c.home.budget.slots[Holding] {
+		return nil
+	}
+	slot, err := party{c.home, group}.await(ctx, c.Primary.Store, claim)
+	if err == nil {
+		c.slot.give()
+		c.slot = slot
+	}
+	return err
 }
 
 func (p *pool) inTransactions() int {
