@@ -103,3 +103,14 @@ func TestEveryReleasedFormatMigratesToAFreshStore(t *testing.T) {
 		}
 	}
 }
+
+func TestASlotThatFormat7CarriedCountsAsUnread(t *testing.T) {
+	server := pgtest.Start(t, "fsync=off")
+	carried := script{"carried", `INSERT INTO cleave.slots VALUES ('search_g1e1', 'pgoutput', '0/70', '00000001');
+		INSERT INTO cleave.arriving_feeds VALUES ('waiting_g1e1', 1, '{}', 'old', 'waiting', '{}', 'cleave_feed_1', '')`}
+	installed(t, server, pgtest.User, 7, append(releasedSchema(t, 7), carried))
+	var starts []string
+	require.NoError(t, pgtest.Connect(t, server.DSN+"&dbname=store&application_name=cleave").
+		QueryRow(t.Context(), `SELECT array_agg(concat_ws(' ', slot, start) ORDER BY slot) FROM cleave.feed_origins`).Scan(&starts))
+	require.Equal(t, []string{"search_g1e1 0/70", "waiting_g1e1"}, starts)
+}

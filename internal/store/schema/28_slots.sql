@@ -51,8 +51,9 @@ BEGIN
     horizon := pg_current_wal_flush_lsn(); -- a slot that is not listed below begins later
     WITH listed AS MATERIALIZED (
         SELECT r.*, CASE WHEN application_name ^@ 'cleave feed' THEN true WHEN pid IS NOT NULL
-            THEN pid IN (SELECT l.pid FROM pg_locks l WHERE locktype = 'advisory' AND classid = 1668050461) END AS marked
-        FROM pg_replication_slots r LEFT JOIN pg_stat_replication ON pid = active_pid
+            THEN pid IN (SELECT l.pid FROM pg_locks l WHERE locktype = 'advisory' AND classid = 1668050461) END AS marked,
+            stats_reset IS NULL AND EXISTS (SELECT FROM cleave.feed_turns t WHERE t.timeline = present AND readers ? slot_name) AS replaced -- see cleave.end_feeds
+        FROM pg_replication_slots r LEFT JOIN pg_stat_replication_slots USING (slot_name) LEFT JOIN pg_stat_replication ON pid = active_pid
         WHERE database = current_database() AND NOT temporary AND NOT two_phase AND wal_status <> 'lost' AND slot_name <> 'cleave_keeper'
     ), noted AS (
         INSERT INTO cleave.slots AS old
@@ -61,7 +62,9 @@ BEGIN
         UNION ALL
         SELECT 'cleave_keeper', 'pgoutput', least(horizon, min(coalesce(confirmed_flush_lsn, restart_lsn))), present, NULL, NULL FROM listed
         ON CONFLICT (name) DO UPDATE SET (plugin, confirmed, timeline, routed) = (excluded.plugin, excluded.confirmed, present,
-            coalesce(excluded.routed, old.routed, nullif(excluded.confirmed = old.confirmed, true)))
+            coalesce(excluded.routed, old.routed, nullif(excluded.confirmed = old.confirmed, true))),
+            since = CASE WHEN (SELECT replaced OR old.timeline <> present AND restart_lsn > old.confirmed FROM listed WHERE slot_name = old.name)
+                THEN excluded.since ELSE old.since END -- it only has the name of the one that was noted
         RETURNING name
     )
     DELETE FROM cleave.slots WHERE name NOT IN (TABLE noted);
