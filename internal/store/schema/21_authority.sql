@@ -299,7 +299,7 @@ BEGIN
     IF direct <> '{}' THEN
         PERFORM pg_terminate_backend(pid) FROM (
             SELECT DISTINCT pid FROM pg_locks JOIN cleave.placements USING (relation)
-            WHERE pid = ANY (direct) AND granted AND group_id = grp AND mode = CASE kind WHEN 'S' THEN 'RowExclusiveLock' ELSE 'AccessShareLock' END) readers;
+            WHERE pid = ANY (direct) AND granted AND group_id = grp AND (kind = 'S' OR mode = 'AccessShareLock')) readers;
     END IF;
 END $$;
 

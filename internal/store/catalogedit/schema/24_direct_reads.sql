@@ -1,5 +1,5 @@
 -- Keeps a direct client from the two reads of a placeholder that no read guard stops: COPY TO, which plans nothing, and the row of a
--- sequence, for which PostgreSQL makes no statistics object. A relation has these guards only while the store does not own it.
+-- sequence, for which PostgreSQL makes no statistics object. A table has its guard only while the store does not own it, and a sequence also while it is moving.
 
 -- Opening a table calls one function that a catalog names, the handler of its access method. So a placeholder has a method of
 -- cleave's, whose handler may refuse and otherwise returns the original's. Its OID makes it built in, and no release uses those.
@@ -160,7 +160,7 @@ LANGUAGE sql STABLE SET search_path = pg_catalog, pg_temp SET jit = off SET enab
         WHEN kind <> 'S' THEN owned = ((SELECT relam FROM pg_class WHERE oid = relation) = ANY (ARRAY(SELECT guard FROM cleave.guard_methods)))
             OR NOT owned AND NOT EXISTS (SELECT FROM pg_class c JOIN pg_am a ON a.oid = relam WHERE c.oid = to_regclass('cleave.tripwire') AND amname = 'cleave_tripwire')
         ELSE (SELECT min(stxname::text) FROM pg_statistic_ext WHERE stxrelid = relation)
-            IS DISTINCT FROM CASE WHEN NOT owned THEN format('sequence_%s_%s', relation::oid, group_id) END END
+            IS DISTINCT FROM CASE WHEN guarded THEN format('sequence_%s_of_%s', relation::oid, group_id) END END
 $$;
 
 -- pg_sequences reads a sequence by a function, which no read guard sees. So that gets a body. Its helper claims to be immutable, so that
@@ -201,9 +201,21 @@ $$;
 
 CREATE FUNCTION cleave.admit_last_value(seq regclass) RETURNS void LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
 BEGIN
-    IF current_setting('application_name') !~ '^(cleave( |$)|pg_dump$)' AND NOT cleave.is_relay() AND cleave.call_stack() !~ 'function cleave\.' THEN
-        PERFORM cleave.refuse(group_id) FROM cleave.placements_in(ARRAY[seq::oid]) WHERE NOT cleave.owns(group_id);
+    IF cleave.reads_directly(cleave.call_stack()) THEN
+        PERFORM cleave.refuse(group_id) FROM cleave.placements_in(ARRAY[seq::oid]) WHERE NOT cleave.owns(group_id) OR cleave.epoch(group_id) < 0;
     END IF;
+END $$;
+
+CREATE FUNCTION cleave.reads_directly(stack text) RETURNS boolean LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
+BEGIN
+    RETURN current_setting('cleave.pooled', true) IS NULL AND current_setting('application_name') !~ '^(cleave( |$)|pg_dump$)'
+        AND NOT cleave.is_relay() AND stack !~ 'function cleave\.';
+END $$;
+
+-- Spares an owner's sequence the read guard, except that no direct client can tell whether a frozen one's target has opened. It is no more immutable than cleave.seal.
+CREATE FUNCTION cleave.shows_sequences(grp int) RETURNS boolean LANGUAGE plpgsql IMMUTABLE SET search_path = pg_catalog, pg_temp AS $$
+BEGIN
+    RETURN cleave.epoch(grp) > 0 OR cleave.epoch(grp) < 0 AND NOT cleave.reads_directly(cleave.call_stack());
 END $$;
 
 -- A sequence's read guard is made on cleave.mould and handed over, as a trigger is. It is the write to pg_attribute that makes every backend see it.
@@ -212,7 +224,7 @@ DECLARE
     wanted record;
     seal   oid;
 BEGIN
-    SELECT *, format('sequence_%s_%s', rel::oid, group_id) AS name INTO wanted FROM cleave.misguarded(ARRAY[rel::oid]);
+    SELECT *, format('sequence_%s_of_%s', rel::oid, group_id) AS name INTO wanted FROM cleave.misguarded(ARRAY[rel::oid]);
     IF wanted.kind <> 'S' AND wanted.owned THEN
         UPDATE pg_class SET relam = original FROM cleave.guard_methods
         WHERE oid = ANY (ARRAY[rel::oid, (SELECT reltoastrelid FROM pg_class WHERE oid = rel)]) AND relam = guard;
@@ -222,9 +234,10 @@ BEGIN
     ELSIF wanted.kind = 'S' THEN
         PERFORM cleave.hush_capture(true);
         PERFORM cleave.retire_seals(ARRAY(SELECT oid FROM pg_statistic_ext WHERE stxrelid = rel));
-        IF NOT wanted.owned THEN
-            PERFORM cleave.guard_last_values();
-            PERFORM cleave.run_own_ddl(format('CREATE STATISTICS cleave.%I ON (cleave.seal(%s)) FROM cleave.mould', wanted.name, wanted.group_id));
+        IF (SELECT guarded FROM cleave.placements_in(ARRAY[rel::oid])) THEN
+            PERFORM cleave.guard_last_values() WHERE NOT wanted.owned; -- an owner waits for cleave.foretell
+            PERFORM cleave.run_own_ddl(format('CREATE STATISTICS cleave.%I ON (CASE WHEN cleave.shows_sequences(%s) THEN 0 ELSE cleave.seal(%2$s) END) FROM cleave.mould',
+                wanted.name, wanted.group_id));
             UPDATE pg_statistic_ext SET stxrelid = rel WHERE (stxname, stxnamespace) = (wanted.name::name, 'cleave'::regnamespace) RETURNING oid INTO seal;
             UPDATE pg_depend SET refobjid = rel WHERE (classid, objid, refclassid) = ('pg_statistic_ext'::regclass, seal, 'pg_class'::regclass);
             UPDATE pg_attribute SET attname = attname WHERE attrelid = rel AND attnum = 1;
