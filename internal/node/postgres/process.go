@@ -119,6 +119,7 @@ func (p *Process) launch() error {
 		go p.releaseSignalled(held)
 		go p.watchPace()
 		go p.freeReplay()
+		go p.tendInitForks()
 	}
 	return nil
 }
@@ -207,6 +208,9 @@ func (p *Process) Promote(ctx context.Context, end wal.Position, term uint32) er
 	}
 	// A postmaster that has not answered yet would die of a signal, or discard the request.
 	if err := p.await(ctx, func(s State) bool { return s.Answers > 0 }); err != nil {
+		return err
+	}
+	if err := p.readySequences(ctx, end); err != nil {
 		return err
 	}
 	if err := p.hideDeath(); err != nil {
