@@ -3,10 +3,12 @@ package store
 import (
 	"context"
 	"errors"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
 
+	"github.com/jackc/pgx/v5"
 	"github.com/jackc/pgx/v5/pgxpool"
 
 	"cleave/internal/base/combine"
@@ -70,6 +72,16 @@ func replicaConfigs(c *config.Cluster, sc config.Store) (all []*pgxpool.Config, 
 
 // ReadReplicas returns how to reach those that the cluster file names.
 func (s *Store) ReadReplicas() []*pgxpool.Config { return s.standbys.replicas }
+
+// Others returns how to reach the store's other nodes and its read replicas, by address.
+func (p *Primary) Others() map[string]*pgx.ConnConfig {
+	others := map[string]*pgx.ConnConfig{}
+	for _, node := range slices.Concat(p.Store.nodes.all(), p.Store.standbys.replicas) {
+		others[addrOf(node.ConnConfig)] = (&Primary{Store: p.Store, node: node, ctx: p.ctx}).ConnConfig()
+	}
+	delete(others, p.Addr)
+	return others
+}
 
 // Standby returns the least busy of those that keep up, or nil. It never waits. Call Done after the read.
 func (s *Store) Standby() (best *Standby) {

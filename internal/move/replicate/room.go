@@ -5,10 +5,12 @@ import (
 	"encoding/json"
 	"fmt"
 	"maps"
+	"math"
 	"slices"
 	"sync"
 	"time"
 
+	"github.com/jackc/pgx/v5"
 	"github.com/jackc/pgx/v5/pgxpool"
 
 	"cleave/internal/base/sleep"
@@ -17,15 +19,19 @@ import (
 const (
 	roomLasts = time.Second
 	trifle    = 8 << 20 // bytes that a session writes before it first measures
+
+	silenceLasts = 30 * time.Second // a standby that does not answer is not asked again for so long
+	roomSQL      = `SELECT coalesce(cleave.room(), 1e18::bigint)`
 )
 
-// room is what the backfill may still write before it measures the target's disk again.
+// room is what the backfill may still write before it measures the target's disks again.
 type room struct {
 	mu       sync.Mutex
 	left     int64
 	asked    int64
 	promised int64 // to the work that is under way
 	measured time.Time
+	silent   map[string]time.Time
 }
 
 // awaitRoom waits until the target can take so many bytes, and as many again for the log or a sort. The caller reports the work's end to done.
@@ -57,16 +63,44 @@ func (s *session) claimRoom(need int64) (lack int64, err error) {
 	if r.asked += need; r.asked <= trifle {
 		r.left = need
 	} else if time.Since(r.measured) >= roomLasts {
-		if err := s.to.pool.QueryRow(s.ctx, `SELECT coalesce(cleave.room(), 1e18::bigint)`).Scan(&r.left); err != nil {
+		if err := s.to.pool.QueryRow(s.ctx, roomSQL).Scan(&r.left); err != nil {
 			return 0, err
 		}
-		r.left, r.measured = r.left-r.promised, time.Now()
+		r.left, r.measured = min(r.left, s.standbysRoom())-r.promised, time.Now()
 	}
 	if need > r.left {
 		return need - r.left, nil
 	}
 	r.left, r.promised = r.left-need, r.promised+need
 	return 0, nil
+}
+
+// standbysRoom is the least that any of the target's standbys has. Each gets all that the primary does.
+func (s *session) standbysRoom() int64 {
+	least, silent := int64(math.MaxInt64), map[string]time.Time{}
+	for addr, node := range s.target.Last().Others() {
+		if since := s.room.silent[addr]; time.Since(since) < silenceLasts {
+			silent[addr] = since
+		} else if left, err := roomAt(s.ctx, node); err != nil {
+			silent[addr] = time.Now()
+		} else {
+			least = min(least, left)
+		}
+	}
+	s.room.silent = silent
+	return least
+}
+
+func roomAt(ctx context.Context, node *pgx.ConnConfig) (left int64, _ error) {
+	ctx, cancel := context.WithTimeout(ctx, silenceLasts/6)
+	defer cancel()
+	conn, err := pgx.ConnectConfig(ctx, node)
+	if err != nil {
+		return 0, err
+	}
+	defer conn.Close(ctx)
+	err = conn.QueryRow(ctx, roomSQL).Scan(&left)
+	return left, err
 }
 
 // Overfull has, for each group whose outbox has passed its cap, how far its follower had come by then.

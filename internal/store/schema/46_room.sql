@@ -1,13 +1,26 @@
 -- Keeps a move from filling a disk.
 
--- What can be written to the disks of the data and of the log before either is down to its reserve, or null if the server cannot run df.
-CREATE FUNCTION cleave.room() RETURNS bigint LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
+-- What can be written to the disks of the database, the log and the copies before one is down to its reserve, or null if the server cannot run df.
+CREATE FUNCTION cleave.room() RETURNS bigint LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp SET jit = off AS $$
+DECLARE
+    df   text := (SELECT concat('df -Pk . pg_wal/', string_agg(format(' pg_tblspc/%s/', t.oid), '')) FROM pg_tablespace t WHERE CASE WHEN t.oid >= 16384 THEN t.oid IN (
+        SELECT dattablespace FROM pg_database WHERE datname = current_database() UNION ALL
+        SELECT reltablespace FROM pg_class c LEFT JOIN pg_index ON indexrelid = c.oid JOIN cleave.following ON relation = coalesce(indrelid, c.oid)) END);
+    file text := 'pgsql_tmp.room.' || pg_backend_pid(); -- which copies of the directory leave out
+    said text;
 BEGIN
-    PERFORM cleave.open_stage();
-    COPY pg_temp.cleave_stage (key) FROM PROGRAM 'df -Pk . pg_wal/';
+    IF pg_is_in_recovery() THEN -- no table can take its output
+        EXECUTE format('COPY (SELECT WHERE false) TO PROGRAM %L', format('%s > %s || rm %2$s', df, file));
+        said := pg_read_file(file, 0, 1 << 20, true);
+        EXECUTE format('COPY (SELECT WHERE false) TO PROGRAM %L', 'rm -f ' || file);
+    ELSE
+        PERFORM cleave.open_stage();
+        EXECUTE format('COPY pg_temp.cleave_stage (key) FROM PROGRAM %L', df);
+        said := string_agg(key, E'\n') FROM pg_temp.cleave_stage;
+    END IF;
     RETURN (SELECT min(1024 * size[2]::bigint
         - coalesce(pg_size_bytes(nullif(current_setting('cleave.disk_reserve', true), '')), least(1024 * size[1]::bigint / 10, pg_size_bytes('2 GB'))))
-        FROM pg_temp.cleave_stage, regexp_match(key, '\s(\d+)\s+\d+\s+(\d+)\s+\d+%') size);
+        FROM regexp_matches(said, '\s(\d+)\s+\d+\s+(\d+)\s+\d+%', 'g') size);
 EXCEPTION WHEN external_routine_exception THEN
     RETURN NULL;
 END $$;
