@@ -127,6 +127,14 @@ func TestAFunctionCastsDoubtOnlyOnTablesThatMayCallIt(t *testing.T) {
 		{`CREATE FUNCTION fired() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN RETURN NEW; END'`, ``},
 		{`CREATE OR REPLACE FUNCTION inmost(text) RETURNS text IMMUTABLE LANGUAGE sql AS 'SELECT upper($1)'`, `nested`},
 		{`CREATE OR REPLACE FUNCTION compiled(text) RETURNS text IMMUTABLE STRICT LANGUAGE internal AS 'text_reverse'`, `hashed nested`},
+		{`CREATE FUNCTION apart(text, text) RETURNS text IMMUTABLE LANGUAGE sql AS 'SELECT public.outmost($1)'`, ``},
+		{`ALTER FUNCTION apart STRICT`, ``},
+		{`CREATE OPERATOR ### (leftarg = text, rightarg = text, function = apart)`, ``},
+		{`ALTER FUNCTION apart CALLED ON NULL INPUT`, `nested`},
+		{`CREATE FUNCTION inmost(varchar) RETURNS text IMMUTABLE LANGUAGE sql AS 'SELECT $1'`, `nested`},
+		{`ALTER FUNCTION inmost(varchar) RENAME TO spare`, `nested`},
+		{`CREATE OR REPLACE FUNCTION inmost(text) RETURNS text IMMUTABLE LANGUAGE plpgsql AS 'BEGIN EXECUTE ''SELECT''; RETURN $1; END'`, `nested`},
+		{`ALTER FUNCTION spare STRICT`, `nested`},
 	} {
 		m.exec(owner, `DELETE FROM cleave.doubts`)
 		m.migrate(step.ddl)

@@ -461,21 +461,6 @@ BEGIN
     END LOOP;
 END $$;
 
--- The captured tables whose rows or indexes may depend on a function or a dictionary that the command has changed. A function in SQL or a
--- procedural language may call any other, except a procedure or a trigger's.
-CREATE FUNCTION cleave.redefined(tag text) RETURNS SETOF oid LANGUAGE sql STABLE SET search_path = pg_catalog, pg_temp AS $$
-    SELECT relation FROM cleave.captured, cleave.trees_of(relation) trees,
-        LATERAL (SELECT ARRAY(SELECT call[1]::oid FROM regexp_matches(trees, ':(?:op)?funcid (\d+)', 'g') call WHERE call[1]::oid >= 16384)) c (called)
-    WHERE CASE
-        WHEN tag ~ '^ALTER (EXTENSION|TEXT SEARCH)' THEN trees ~ ':consttype (3734|3769) ' OR called <> '{}'
-        WHEN tag IN ('CREATE FUNCTION', 'ALTER FUNCTION', 'ALTER ROUTINE') THEN EXISTS (
-            SELECT FROM pg_event_trigger_ddl_commands() command
-            JOIN pg_proc changed ON changed.oid = command.objid AND changed.prokind <> 'p' AND changed.prorettype <> 'trigger'::regtype
-            JOIN pg_proc used ON used.oid = ANY (called)
-            JOIN pg_language l ON l.oid = used.prolang
-            WHERE used.oid = changed.oid OR l.lanname NOT IN ('c', 'internal')) END
-$$;
-
 -- Looks again at the tables that a DDL statement may have changed. One on a table changes only those that it has locked, unless
 -- their row types are in use. It leaves the others to the mover, which may be busy with them.
 CREATE FUNCTION cleave.recapture(tag text) RETURNS void LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp SET plan_cache_mode = force_generic_plan AS $$
