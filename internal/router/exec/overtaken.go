@@ -28,8 +28,8 @@ var (
 // bookmarks are the participants that have a savepoint just before a read. They are nil if it cannot be repeated that way.
 type bookmarks []*txn.Participant
 
-func (x *Executor) bookmarkRead(r *state.Request, homes []*store.Store) (b bookmarks) {
-	if !x.Repeatable(r) || r.OwnTime || !slices.ContainsFunc(r.Reads, x.Tx.MayBeOvertaken) ||
+func (x *Executor) bookmarkRead(r *state.Request, homes []*store.Store, givesWay bool) (b bookmarks) {
+	if !givesWay && (!x.Repeatable(r) || r.OwnTime || !slices.ContainsFunc(r.Reads, x.Tx.MayBeOvertaken)) ||
 		slices.ContainsFunc(homes, func(at *store.Store) bool { return x.Pinned[at] != nil && !x.Tx.BegunAt(at) }) {
 		return nil
 	}
@@ -37,6 +37,16 @@ func (x *Executor) bookmarkRead(r *state.Request, homes []*store.Store) (b bookm
 		b = x.addBookmark(b, x.Tx.Participant(at))
 	}
 	return b
+}
+
+// stuckGroups returns those to whose flips a statement that has just been routed can give way.
+func (x *Executor) stuckGroups(r *state.Request, homes []*store.Store, entered int) []int {
+	groups := x.Tx.StuckGroups(entered)
+	if groups == nil || r.Alone || r.OwnTime || len(homes) > 1 || x.Pinned[homes[0]] != nil ||
+		!x.Repeatable(r) && (!x.onlyAnswers(r) || !strategy.Transparent(r.Plan) || len(r.Sequences) > 0) {
+		return nil
+	}
+	return groups
 }
 
 // Repeatable says whether a rollback to a savepoint takes back all that a statement has done, but for gaps in sequences.

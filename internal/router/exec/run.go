@@ -39,9 +39,15 @@ func (x *Executor) Try(r *state.Request) (string, error) {
 	if err := cmp.Or(x.Tx.Isolate(r.Plan, r.Alone, homes), x.enterForHold(r), x.enterForHiddenReads(r, homes[0])); err != nil {
 		return "", err
 	}
-	untouched, marked := x.Untouched(homes), x.bookmarkRead(r, homes)
+	stuck := x.stuckGroups(r, homes, entered)
+	untouched, marked := x.Untouched(homes), x.bookmarkRead(r, homes, stuck != nil)
 	tag, err := x.Confirming(x.runsOf(r, homes), func() (string, error) {
-		return x.excludingChildren(homes, r, func() (string, error) { return x.runIn(homes, r) })
+		return x.excludingChildren(homes, r, func() (string, error) {
+			if stuck != nil {
+				return x.Tx.GivingWay(stuck, func() (string, error) { return x.runIn(homes, r) })
+			}
+			return x.runIn(homes, r)
+		})
 	})
 	marked = x.remaining(marked)
 	if _, again := errors.AsType[*AgainError](err); again {
@@ -67,7 +73,7 @@ func (x *Executor) Try(r *state.Request) (string, error) {
 	x.dropUnmarked(homes, marked)
 	x.Tx.LeaveGroups(entered)
 	x.Keys.ForgetParents()
-	return "", &AgainError{Cause: x.ExplainPlaceholder(homes[0], r, err), Waits: true}
+	return "", &AgainError{Cause: x.ExplainPlaceholder(homes[0], r, err), Waits: !errors.Is(err, txn.ErrGaveWay)}
 }
 
 func (x *Executor) runIn(homes []*store.Store, r *state.Request) (string, error) {
@@ -90,6 +96,9 @@ func (x *Executor) diagnose(r *state.Request, err error, homes []*store.Store, p
 		}
 		x.Keys.Enforcer().Abandon()
 		return true, errWrote
+	case errors.Is(err, txn.ErrGaveWay):
+		x.Keys.Enforcer().Abandon()
+		return true, err
 	case errors.Is(err, txn.ErrMarksChanged):
 		return x.Tx.Frozen == nil && len(x.Pinned) == 0, err
 	}

@@ -150,9 +150,20 @@ func (t *Tracker) hold(ctx context.Context, ready func(*View) bool, why func(*Vi
 	}
 }
 
+// backOffLasts is longer than a flip's pause between two attempts.
+const backOffLasts = 10 * time.Second
+
+// HasBackedOff says whether a hold of the group has lately ended with no flip.
+func (t *Tracker) HasBackedOff(group int) bool {
+	noted, _ := t.backedOff.Load(group)
+	at, ok := noted.(time.Time)
+	return ok && time.Since(at) < backOffLasts
+}
+
 // rescueFlips finishes or undoes any flip that has kept a group closed past its deadline. Its ticks also serve tendCrowds.
 func (t *Tracker) rescueFlips(ctx context.Context) {
 	type closure struct {
+		at       *store.Store
 		since    time.Time
 		rescuing *atomic.Bool
 	}
@@ -163,9 +174,14 @@ func (t *Tracker) rescueFlips(ctx context.Context) {
 			c, known := closed[group]
 			switch {
 			case p.Open || p.Store == nil:
+				if known && p.Store == c.at {
+					t.backedOff.Store(group, time.Now())
+				} else if known {
+					t.backedOff.Delete(group)
+				}
 				delete(closed, group)
 			case !known:
-				closed[group] = closure{since: time.Now(), rescuing: new(atomic.Bool)}
+				closed[group] = closure{at: p.Store, since: time.Now(), rescuing: new(atomic.Bool)}
 			case time.Since(c.since) > cutover.Deadline && c.rescuing.CompareAndSwap(false, true):
 				go func() {
 					defer c.rescuing.Store(false)

@@ -29,6 +29,7 @@ type Tracker struct {
 
 	histories store.ByStore[history]
 	crowds    crowds
+	backedOff sync.Map // when, by group
 
 	mu       sync.Mutex
 	states   []*store.State // by store index

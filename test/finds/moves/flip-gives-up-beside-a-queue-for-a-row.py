@@ -1,5 +1,5 @@
 #!/usr/bin/python3
-# Expected to fail.
+# Judges time.
 """A flip goes through, and fails nobody, beside a queue for one row inside PostgreSQL that takes a second to drain."""
 import pathlib
 import sys
