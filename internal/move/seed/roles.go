@@ -59,13 +59,16 @@ const rolesSQL = `
 		SELECT 5, '', format('REVOKE %s ON DATABASE %I FROM PUBLIC', privilege, $1::text), ''
 		FROM db, unnest('{CONNECT,TEMPORARY}'::text[]) privilege WHERE NOT has_database_privilege('public', db.oid, privilege)
 		UNION ALL
-		SELECT 6 + CASE WHEN grantor = owner THEN 0 ELSE n / 1e6 END, '', concat('SET LOCAL ROLE ' || nullif(grantor, owner)::regrole || '; ',
-			format('GRANT %s ON %s TO %s', privilege_type, object, CASE WHEN grantee = 0 THEN 'PUBLIC' ELSE grantee::regrole::text END),
-			CASE WHEN is_grantable THEN ' WITH GRANT OPTION' END, CASE WHEN grantor <> owner THEN '; SET LOCAL ROLE NONE' END), ''
+		SELECT 6 + CASE WHEN grantor = owner THEN 0 ELSE n / 1e6 END, coalesce(pg_get_userbyid(nullif(grantee, 0)), ''),
+			concat(as_grantor, format('GRANT %s ON %s TO %s', privilege_type, object, holder), CASE WHEN is_grantable THEN ' WITH GRANT OPTION' END, as_self),
+			CASE WHEN grantee = owner OR privilege_type IN ('CREATE', 'TEMPORARY') THEN '' -- which a direct client may need in one store
+			ELSE concat(as_grantor, format('REVOKE %s ON %s FROM %s CASCADE', privilege_type, object, holder), as_self) END
 		FROM (
 			SELECT format('DATABASE %I', $1::text), datdba, coalesce(datacl, acldefault('d', datdba)) FROM db
 			UNION ALL SELECT format('PARAMETER %I', parname), 10, paracl FROM pg_parameter_acl
-		) o (object, owner, acl), aclexplode(acl) WITH ORDINALITY a (grantor, grantee, privilege_type, is_grantable, n)
+		) o (object, owner, acl), aclexplode(acl) WITH ORDINALITY a (grantor, grantee, privilege_type, is_grantable, n),
+			concat('SET LOCAL ROLE ' || nullif(grantor, owner)::regrole || '; ') as_grantor, concat(CASE WHEN grantor <> owner THEN '; SET LOCAL ROLE NONE' END) as_self,
+			coalesce(nullif(grantee, 0)::regrole::text, 'PUBLIC') holder
 		WHERE object ^@ 'DATABASE' OR grantee <> 10
 		UNION ALL
 		SELECT 7, coalesce(pg_get_userbyid(nullif(setrole, 0)), ''), CASE
@@ -75,7 +78,7 @@ const rolesSQL = `
 			WHEN name ~ '^(search_path|.*_preload_libraries)$'
 			THEN format('SELECT pg_catalog.set_config(%L, %L, true); %s FROM CURRENT', name, value, command)
 			ELSE format('%s TO %L', command, value) END,
-			CASE WHEN (setrole, setdatabase) <> (0, 0) AND (name IN (SELECT m.name FROM meaning m) OR name ~ '\.')
+			CASE WHEN (setrole, setdatabase) <> (0, 0) AND (name IN (SELECT m.name FROM meaning m) OR name ~ '\.|role$|^(row_security|session_authorization)$')
 			THEN format('%s TO DEFAULT', command) ELSE '' END
 		FROM pg_db_role_setting, unnest(setconfig) setting, split_part(setting, '=', 1) name, substr(setting, length(name) + 2) value,
 			format('ALTER ROLE %s%s SET %I', CASE WHEN setrole = 0 THEN 'ALL' ELSE setrole::regrole::text END,
