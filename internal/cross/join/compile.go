@@ -81,6 +81,7 @@ type compiler struct {
 	groupings            []grouping
 	readsBehindFunctions bool
 	fallible             bool
+	inspectedBy          string   // as in a scan, for values that may be any scan's
 	within               *scan    // the sealed view whose query is being read
 	assigned             *pg.Node // the source of the latest SET (a, b) = ...
 	err                  error    // the first

@@ -3,6 +3,7 @@ package join
 import (
 	"cmp"
 	"slices"
+	"strings"
 
 	pg "github.com/pganalyze/pg_query_go/v6"
 
@@ -25,6 +26,7 @@ type scan struct {
 	used         map[*catalog.Column]bool
 	whole        bool // the row is used as a value
 	systemColumn string
+	inspectedBy  string   // a function that tells how its values are stored
 	readable     []string // its columns that the caller may read, if it is live
 	live         bool     // its rows are written or locked, so the statement needs the table itself
 	domains      bool     // the statement could tell a domain from its base type
@@ -112,14 +114,14 @@ func (c *compiler) fromItem(outer *scope, left from, node *pg.Node) *item {
 		if calls := find[*pg.FuncCall](node); name == "" && calls != nil {
 			_, name = analyze.SplitName(calls[0].Funcname)
 		}
-		return newItem(name, c.functionColumns(node, n.GetAlias()))
+		return newItem(name, c.functionColumns(outer.enter(left), node, n.GetAlias()))
 	}
 	c.fail(refusal(hintOneStore, "this kind of FROM item cannot be used in a statement that spans stores"))
 	return newItem("", nil)
 }
 
 // functionColumns returns the columns of a function in FROM, as far as they are known.
-func (c *compiler) functionColumns(node *pg.Node, alias *pg.Alias) []column {
+func (c *compiler) functionColumns(s *scope, node *pg.Node, alias *pg.Alias) []column {
 	var calls []*pg.Node
 	for _, f := range node.GetRangeFunction().GetFunctions() {
 		calls = append(calls, f.GetList().Items[0])
@@ -129,12 +131,26 @@ func (c *compiler) functionColumns(node *pg.Node, alias *pg.Alias) []column {
 		return renamed(unknownColumns, names)
 	}
 	call := calls[0].GetFuncCall()
-	if _, name := analyze.SplitName(call.Funcname); names == nil && alias != nil && name == "unnest" && len(call.Args) == 1 && isPlainArray(call.Args[0]) {
+	_, name := analyze.SplitName(call.Funcname)
+	builtIn := every(c.overloads(call), func(f *catalog.Function) bool { return f.Builtin })
+	var first column
+	if name == "unnest" && builtIn && len(call.Args) == 1 && call.Args[0].GetColumnRef() != nil {
+		first.derive(s, call.Args[0], true)
+	}
+	switch {
+	case names != nil:
+	case alias != nil && name == "unnest" && len(call.Args) == 1 && (isPlainArray(call.Args[0]) || first.derived != nil):
 		names = []*pg.Node{pg.MakeStrNode(alias.Aliasname)} // it has one column, which the alias names
+	case builtIn && strings.HasPrefix(name, "json") && slices.Contains(listers, name):
+		names = []*pg.Node{pg.MakeStrNode("value")}
+	}
+	columns := renamed(unknownColumns, names)
+	if names != nil {
+		columns[0].derived, columns[0].via = first.derived, first.via
 	}
 	all := selectOf([]*pg.Node{node}, nil).GetSelectStmt()
 	all.TargetList = []*pg.Node{pg.MakeResTargetNodeWithVal(pg.MakeColumnRefNode([]*pg.Node{pg.MakeAStarNode()}, 0), 0)}
-	return c.listed(all, calls, renamed(unknownColumns, names))
+	return c.listed(all, calls, columns)
 }
 
 // isPlainArray says whether an array surely has no rows in it.

@@ -125,9 +125,13 @@ func (c *compiler) narrowBy(to, by operand, form string, equality bool) {
 		}
 	}
 	key := &catalog.Column{Name: "listed"}
-	if by.source != nil {
+	switch {
+	case by.source != nil:
 		key = by.source.column
-	} else if by.list == "" {
+	case by.derived != nil && equality:
+		c.narrowByDerived(to, by, form)
+		return
+	case by.list == "":
 		return
 	}
 	for _, target := range to.targets {
@@ -149,7 +153,7 @@ func (c *compiler) narrowBy(to, by operand, form string, equality bool) {
 	}
 }
 
-var listers = []string{"unnest", "generate_series"}
+var listers = []string{"unnest", "generate_series", "json_array_elements", "json_array_elements_text", "jsonb_array_elements", "jsonb_array_elements_text"}
 
 // listed notes, in the columns of a query that reads no table, how a fetch can list their values too.
 func (c *compiler) listed(query *pg.SelectStmt, expressions []*pg.Node, columns []column) []column {
@@ -157,7 +161,9 @@ func (c *compiler) listed(query *pg.SelectStmt, expressions []*pg.Node, columns 
 		if call := expr.GetFuncCall(); call != nil {
 			_, name := analyze.SplitName(call.Funcname)
 			if slices.Contains(listers, name) && every(c.overloads(call), func(f *catalog.Function) bool { return f.Builtin }) {
-				return every(call.Args, c.portable)
+				mayFail := strings.HasPrefix(name, "json") // if it is given no array
+				c.fallible = c.fallible || mayFail
+				return every(call.Args, c.portable) && (!mayFail || !c.Careful)
 			}
 		}
 		return c.portable(expr)

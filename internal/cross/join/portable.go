@@ -59,7 +59,7 @@ func (c *compiler) portable(expr *pg.Node) bool {
 			ok = ok && !slices.ContainsFunc(c.catalog.Operators(name), c.local)
 		case *pg.ColumnRef, *pg.String, *pg.Integer, *pg.List, *pg.BoolExpr, *pg.NullTest, *pg.BooleanTest, *pg.TypeCast,
 			*pg.CaseExpr, *pg.CaseWhen, *pg.CoalesceExpr, *pg.MinMaxExpr, *pg.A_ArrayExpr, *pg.RowExpr,
-			*pg.CollateClause, *pg.A_Indirection, *pg.A_Indices:
+			*pg.CollateClause, *pg.A_Indirection, *pg.A_Indices, *pg.NamedArgExpr:
 		default:
 			ok = false
 		}

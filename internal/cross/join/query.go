@@ -241,13 +241,13 @@ func (c *compiler) plainSelect(border, outer *scope, n *pg.SelectStmt, outside r
 	c.groupings = append(c.groupings, grouping{s, n, columns})
 
 	// In these, a row's values depend on rows with other values.
-	if contains(func(f *pg.FuncCall) bool { return f.Over != nil }, results...) ||
-		contains(func(a *pg.JsonAggConstructor) bool { return a.Over != nil }, results...) ||
-		find[*pg.GroupingSet](n.GroupClause...) != nil || c.volatile(results...) ||
-		n.DistinctClause != nil && n.DistinctClause[0].GetNode() != nil {
+	if contains(func(a *pg.JsonAggConstructor) bool { return a.Over != nil }, results...) || find[*pg.GroupingSet](n.GroupClause...) != nil || c.volatile(results...) {
 		columns = exported(s, n, columns)
 		withoutTargets(columns)
 		return columns
+	}
+	if partitions := partitionsOf(s, n, results, columns); partitions != nil {
+		return keepPartitions(exported(s, n, columns), partitions)
 	}
 	if n.FromClause == nil {
 		return c.listedTargets(n, exported(s, n, columns))
@@ -312,6 +312,7 @@ func (c *compiler) targetList(s *scope, list []*pg.Node) (columns []column) {
 		default:
 			col.many = steps != nil && steps[len(steps)-1].GetAStar() != nil
 			c.expression(s, target.Val)
+			col.derive(s, target.Val, false)
 		}
 		columns = append(columns, col)
 	}
@@ -361,6 +362,9 @@ func (c *compiler) expression(s *scope, root proto.Message) {
 				c.assigned = n.Source
 			}
 			n.Source = c.assigned
+		case *pg.FuncCall:
+			c.noteInspection(s, n)
+			return true
 		case *pg.JsonArrayQueryConstructor:
 			c.query(s, n.Query, nil)
 		default:

@@ -23,10 +23,11 @@ type column struct {
 	onUse func()
 
 	// source holds every value that the column can have, other than NULL.
-	source *origin
-	via    []int       // the places that name a WITH query on the way from there, each of which may show another of its rows
-	list   string      // or else a FROM item, k, whose column "listed" does
-	fixed  *fixedValue // or else this is the only one
+	source  *origin
+	via     []int       // the places that name a WITH query on the way from there, each of which may show another of its rows
+	list    string      // or else a FROM item, k, whose column "listed" does
+	fixed   *fixedValue // or else this is the only one
+	derived *derivation // or else they are computed from a column
 	// targets can lose the rows that fail a test that NULL also fails. The column then loses or changes only rows
 	// that fail that test too.
 	targets  []origin

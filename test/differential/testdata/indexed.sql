@@ -69,6 +69,9 @@ SELECT * FROM billed WHERE sale = ANY (ARRAY(SELECT sale FROM line WHERE id < 9)
 SELECT * FROM sale s JOIN buyer u ON u.id = s.buyer OR u.id = s.payer WHERE s.id = 7
 SELECT * FROM sale s LEFT JOIN buyer u ON u.id = coalesce(s.payer, s.buyer) WHERE s.id = 7
 SELECT * FROM refund r JOIN sale s ON s.id = ANY (r.sales) WHERE r.id = 7
+SELECT * FROM refund r, unnest(r.sales) u JOIN sale s ON s.id = u WHERE r.id = 7
+SELECT * FROM sale WHERE id IN (SELECT bill + 1 FROM refund WHERE id = 7)
+SELECT * FROM buyer u JOIN (SELECT DISTINCT ON (buyer) * FROM sale ORDER BY buyer, at DESC) s ON s.buyer = u.id WHERE u.id = 7
 SELECT * FROM bill b JOIN sale s ON s.at BETWEEN b.id AND b.id + 30 WHERE b.id = 700
 -- Writes and locks
 UPDATE bill b SET amount = 0 FROM line l LEFT JOIN sale s ON s.id = l.sale WHERE b.sale = l.sale AND s.code = 'S7'

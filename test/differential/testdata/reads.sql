@@ -18,6 +18,30 @@ SELECT g, i.id FROM customers c, generate_series(1, c.id) g JOIN invoices i ON i
 SELECT * FROM (VALUES (1), (2)) v (id) JOIN orders USING (id) JOIN invoices USING (id)
 SELECT o.id FROM orders o JOIN invoices i ON i.order_id = o.id WHERE o.at < now() - interval '1 hour' AND o.at::date <= current_date
 
+-- Conditions outside DISTINCT ON and windows
+SELECT * FROM customers c JOIN (SELECT DISTINCT ON (customer) * FROM orders ORDER BY customer, at DESC) o ON o.customer = c.id WHERE c.id = 5
+SELECT * FROM customers c JOIN (SELECT DISTINCT ON (customer) * FROM orders ORDER BY customer, at DESC) o ON o.customer = c.id WHERE c.id < 5 AND o.id < 178
+SELECT * FROM customers c JOIN (SELECT DISTINCT ON (customer) state AS customer, customer AS k FROM orders ORDER BY customer, id) o ON o.k = c.id WHERE c.id = 5
+SELECT * FROM customers c JOIN (SELECT DISTINCT ON (2, 1) customer, state, id FROM orders ORDER BY 2, 1, 3) o ON o.customer = c.id WHERE c.id = 5 AND state = 'new'
+SELECT * FROM customers c JOIN (SELECT customer, count(*) OVER (PARTITION BY customer), sum(id) OVER (PARTITION BY state) FROM orders) o ON o.customer = c.id WHERE c.id = 5
+SELECT * FROM customers c JOIN (SELECT id, rank() OVER b FROM orders WINDOW a AS (PARTITION BY customer), x AS (PARTITION BY id), b AS (a ORDER BY id DESC)) o USING (id) WHERE id = 5
+SELECT * FROM customers c JOIN (SELECT id AS customer, count(*) OVER (PARTITION BY customer) FROM orders) o ON o.customer = c.id WHERE c.id = 5
+SELECT * FROM customers c JOIN (SELECT DISTINCT ON (customer) customer, count(*) OVER () FROM orders) o ON o.customer = c.id WHERE c.id = 5
+SELECT * FROM (SELECT i.customer, count(*) OVER (PARTITION BY i.customer) FROM orders o LEFT JOIN invoices i ON i.order_id = o.id) r WHERE customer IS NULL OR customer = 3
+SELECT * FROM (SELECT i.customer, count(*) OVER (PARTITION BY i.customer) FROM orders o LEFT JOIN invoices i ON i.order_id = o.id) r WHERE customer = 3
+
+-- Computed keys
+SELECT id FROM orders WHERE id IN (SELECT (profile ->> 'order')::int + 1 FROM customers WHERE id < 4)
+SELECT id FROM orders WHERE id IN (SELECT coalesce(i.id, 9) FROM customers c LEFT JOIN invoices i USING (id) WHERE c.id = 5)
+SELECT id FROM orders WHERE id IN (SELECT lag(id) OVER (ORDER BY id) + 50 FROM customers WHERE id < 4) OR id = (SELECT sum(id) + 1 FROM customers WHERE id < 4)
+SELECT id FROM orders WHERE id < (SELECT id * 2 FROM customers WHERE id = 3)
+SELECT o.id FROM orders o JOIN (SELECT id * 2 AS k FROM customers WHERE id < 4) c ON o.id = k + 1
+WITH w AS (SELECT id * 2 AS a, id + 25 AS b FROM customers WHERE id < 5) SELECT o.id FROM w x, w y, orders o WHERE o.customer = x.a AND o.id = y.b
+SELECT g, n, o.id FROM oddities d, unnest(grid) WITH ORDINALITY u (g, n) LEFT JOIN orders o ON g = o.id LEFT JOIN customers c ON c.id = g WHERE d.id = 1
+SELECT o.id FROM orders o JOIN invoices USING (id) WHERE o.id IN (SELECT value::int FROM json_array_elements_text('[6, 7]') j)
+SELECT j, j.*, o.id FROM jsonb_array_elements_text('[6, 7]') j JOIN orders o ON o.id = j::int JOIN invoices USING (id)
+SELECT CASE WHEN id < 0 THEN (SELECT count(*) FROM orders WHERE id IN (SELECT value::int FROM json_array_elements_text('{}'))) END FROM customers
+
 -- Subqueries, CTEs and set operations
 SELECT id FROM orders WHERE id NOT IN (SELECT order_id FROM invoices)
 SELECT id, id IN (SELECT order_id FROM invoices) FROM orders WHERE id BETWEEN 4 AND 8

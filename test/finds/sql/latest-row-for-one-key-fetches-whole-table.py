@@ -1,11 +1,8 @@
 #!/usr/bin/python3
-# Expected to fail.
-"""Everyday queries that PostgreSQL answers from an index fetch a whole table, and so fail with 54000 once that has 128 MiB: one customer's
+"""Everyday queries that PostgreSQL answers from an index do not fetch a whole table, which would fail with 54000 at 128 MiB: one customer's
 latest order by DISTINCT ON or row_number(), keys from an array column, from JSON or from a cast, and a filter with a named argument.
 
-Promise: Q4. None is in docs/sql.md's list of what narrows nothing. Causes, in package join: plainSelect drops all targets under DISTINCT ON and
-windows, also those of the partition's columns; no link passes unnest(column) or an expression in a subquery's list; listers lacks the
-JSON functions; portable lacks NamedArgExpr and format. CONTROL=1 moves nothing.
+Promise: Q4. CONTROL=1 moves nothing.
 """
 import pathlib
 import sys
