@@ -40,7 +40,7 @@ func (x *Executor) queueBeforeUses(p *txn.Participant, r *state.Request) {
 		}
 		x.conns.Of(p).ranOpaque = true
 	case x.hidesUses(p, r):
-		count := x.CountUses(r.HiddenLock || state.Passes(r, analyze.QuotesLock))
+		count := x.CountUses(r.HiddenLock || r.State.HidesAnalyze || state.Passes(r, analyze.QuotesLock) || state.Passes(r, analyze.QuotesAnalyze))
 		p.Conn().QueueSilent(&count)
 		x.conns.Of(p).ranOpaque = true
 	default:

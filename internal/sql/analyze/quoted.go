@@ -13,6 +13,7 @@ var (
 	quotedUpdate  = regexp.MustCompile(`(?i)\bfor\s+update\b`)
 	quotedRowLock = regexp.MustCompile(`(?is)\bfor\s+((no\s+key\s+)?update|share)\b|\bdo\s+update\b.*\bwhere\b`)
 	quotedMaking  = regexp.MustCompile(`(?is)\bexplain\b.*\banaly[sz]e\b.*\bcreate\s+(unlogged\s+)?(table|materialized)\b`)
+	quotedAnalyze = regexp.MustCompile(`(?i)(^|['$;])\s*analy[sz]e\b`)
 	quotedNotify  = regexp.MustCompile(`(?i)\b(pg_)?notify\b`)
 
 	quotedStatement = regexp.MustCompile(`(?i)(?:^|['$;])\s*(?:explain\b[^;']*?|create\b[^;']*?\bas\s+)?\b(?:execute|deallocate(?:\s+prepare)?|prepare)\s+` +
@@ -27,6 +28,9 @@ func QuotesLock(text string) bool { return quotedLock.MatchString(text) }
 
 // QuotesRowLock does the same for a lock that keeps a row from being updated, and may leave it unchanged.
 func QuotesRowLock(text string) bool { return quotedRowLock.MatchString(text) }
+
+// QuotesAnalyze does the same for ANALYZE.
+func QuotesAnalyze(text string) bool { return quotedAnalyze.MatchString(text) }
 
 // QuotesNotify does the same for NOTIFY.
 func QuotesNotify(text string) bool { return quotedNotify.MatchString(text) }
@@ -64,6 +68,7 @@ func (a *analysis) quoted(b body) {
 	}
 	for _, text := range b.strings {
 		a.plan.HiddenLock = a.plan.HiddenLock || b.opaque && QuotesLock(text)
+		a.plan.State.HidesAnalyze = a.plan.State.HidesAnalyze || b.opaque && QuotesAnalyze(text)
 		a.plan.State.MakesUnseen = a.plan.State.MakesUnseen || b.opaque && QuotesMaking(text)
 		a.plan.State.HidesRowLock = a.plan.State.HidesRowLock || b.opaque && QuotesRowLock(text)
 		a.plan.Notifies = a.plan.Notifies || b.opaque && QuotesNotify(text)
