@@ -5,10 +5,8 @@ import (
 	"context"
 	"errors"
 	"slices"
-	"strings"
 	"sync"
 
-	"github.com/jackc/pgx/v5/pgconn"
 	pg "github.com/pganalyze/pg_query_go/v6"
 
 	"cleave/internal/cross/foreignkey"
@@ -106,22 +104,8 @@ func (b *broadcast) finish() error {
 }
 
 func (b *broadcast) explain(at *store.Store, err error) error {
-	if tree, _ := b.r.Tree(); tree.GetAlterTableStmt() != nil {
-		err = explainCollision(err)
-	}
-	if trippedByGuard(err) {
-		return sqlstate.Errorf(sqlstate.Retry, "another schema change got in this one's way in store %s: %v", at.Name, err)
-	}
+	err = ExplainUpset(b.r, err)
 	return b.explainOutage(at, b.blameFollower(b.r, at, b.keys.Explain(b.ExplainPlaceholder(at, b.r, err))))
-}
-
-// explainCollision is for a statement that locks its table. A concurrent index build lets go of that before its event triggers run, and so
-// long before it commits its row of the catalog.
-func explainCollision(err error) error {
-	if e, ok := errors.AsType[*pgconn.PgError](err); ok && strings.HasPrefix(e.Routine, "simple_heap_") && e.Where == "" {
-		return sqlstate.Errorf(sqlstate.Retry, "another schema change was still committing: %s", e.Message)
-	}
-	return err
 }
 
 // explainOutage says why DDL needs a store that is down, and what can be done.

@@ -109,6 +109,11 @@ func (d *Runner) ChangeSchema(r *state.Request) (string, error) {
 	if err := d.readyToFinalize(r); err != nil {
 		return "", err
 	}
+	if void, err := d.isVoid(tree); err != nil {
+		return "", err
+	} else if void {
+		return d.runInFirst(r)
+	}
 	stores, err := d.schemaHolders()
 	if err != nil {
 		return "", err
@@ -149,6 +154,11 @@ func (d *Runner) changeTemporary(r *state.Request) (string, error) {
 		}
 		d.sequences.Miss(&analyze.Plan{Opaque: byCall})
 	}
+	return d.runInFirst(r)
+}
+
+// runInFirst runs DDL that changes nothing which the other stores have.
+func (d *Runner) runInFirst(r *state.Request) (string, error) {
 	run := txn.Run{At: d.Stores.First(), Routed: d.Tx.View, Plan: txn.AnyCode}
 	tag, err := d.executor.RunAt(d.Tx.Participant(run.At), r)
 	if err = d.Tx.Confirm(run, err); err != nil {
@@ -257,9 +267,11 @@ func (d *Runner) Replan(r *state.Request) error {
 	return d.planTempCalls(r)
 }
 
+const ddlLock = `pg_catalog.hashtextextended('cleave ddl', 0)`
+
 // schemaHolders returns the seeded stores, the first store first. No other can be seeded until the transaction ends.
 func (d *Runner) schemaHolders() ([]*store.Store, error) {
-	lock := wire.Query{SQL: `SELECT pg_catalog.pg_advisory_xact_lock_shared(pg_catalog.hashtextextended('cleave ddl', 0))`}
+	lock := wire.Query{SQL: `SELECT pg_catalog.pg_advisory_xact_lock_shared(` + ddlLock + `)`}
 	if _, err := d.Tx.Exec(d.Tx.Participant(d.Stores.First()), lock); err != nil {
 		return nil, err
 	}

@@ -181,7 +181,7 @@ func (d *Runner) broadcastAlone(p *txn.Participant, r *state.Request) (string, e
 	if _, err := conn.Exec(context.Background(), wire.Text(`SELECT cleave.broadcast($1, false)`, d.Token())); err != nil {
 		return "", err
 	}
-	tag, err := d.executor.RunSelfCommitting(p, r)
+	tag, err := d.runUntilNotUpset(p, r)
 	if _, err := conn.Exec(context.Background(), wire.Query{SQL: `RESET cleave.ddl`}); err != nil || !conn.Pinned() {
 		conn.Close() // the statement may have read the mark, which is good for as long as the connection
 	}

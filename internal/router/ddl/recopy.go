@@ -40,27 +40,17 @@ func failedByRows(err error) *pgconn.PgError {
 	return nil
 }
 
-// guardTries is how often a statement may be tripped before the client hears of it.
-const guardTries = 10
-
-// trippedByGuard says whether another session's change has made a statement open a placeholder anew while its own change to the catalog was
-// half made. The placeholder's guard then shows it that half: see catalogedit/schema/24_direct_reads.sql.
-func trippedByGuard(err error) bool {
-	failure, ok := errors.AsType[*pgconn.PgError](err)
-	return ok && strings.HasPrefix(failure.Code, "XX") && strings.HasPrefix(failure.Where, `SQL function "cleave_own_handler_`)
-}
-
-// despiteCopies runs a statement in one store, and again after emptying each copy there that is in its way, or if a guard has tripped it.
+// despiteCopies runs a statement in one store, and again after emptying each copy there that is in its way, or if another schema change has upset it.
 func (d *Runner) despiteCopies(p *txn.Participant, r *state.Request, run func() error) error {
 	tree, _ := r.Tree() // it has been parsed before
 	changesTable := tree.GetAlterTableStmt() != nil || tree.GetIndexStmt() != nil
 	readsRows := changesTable || r.HiddenDDL || tree.GetAlterDomainStmt() != nil || replicate.ChecksRows(tree)
-	mayFail := changesTable && len(d.Tx.View.Seeded) > 1 || readsRows && (d.follows(p.Store) || mayKeepCopy(p.Store))
+	mayFail := locksItsTable(tree) || readsRows && (d.follows(p.Store) || mayKeepCopy(p.Store))
 	if !mayFail {
 		return run()
 	}
 	for named := true; ; named = subjectOf(r, tree) == "" { // a second failure gives up all the partitions at once
-		outcome := d.underSavepoint(p, run)
+		outcome := d.underSavepoint(p, tree, run)
 		failure := failedByRows(outcome)
 		if failure == nil {
 			return outcome
@@ -77,14 +67,14 @@ func (d *Runner) despiteCopies(p *txn.Participant, r *state.Request, run func() 
 	}
 }
 
-// underSavepoint undoes a statement that rows have made fail, and repeats one that a guard has tripped.
-func (d *Runner) underSavepoint(p *txn.Participant, run func() error) error {
+// underSavepoint undoes a statement that rows have made fail, and repeats one that has been upset.
+func (d *Runner) underSavepoint(p *txn.Participant, tree *pg.Node, run func() error) error {
 	for try := 1; ; try++ {
 		if _, err := d.Tx.Exec(p, beforeTry...); err != nil {
 			return err
 		}
 		outcome := run()
-		again := trippedByGuard(outcome) && try < guardTries
+		again := upset(tree, outcome) && try < upsetTries
 		if again || failedByRows(outcome) != nil {
 			if err := d.Tx.RollBackTo(p, undoTry); err != nil {
 				return err

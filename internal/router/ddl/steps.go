@@ -2,6 +2,7 @@ package ddl
 
 import (
 	"context"
+	"slices"
 	"strconv"
 
 	"github.com/jackc/pgx/v5"
@@ -61,7 +62,7 @@ func (d *Runner) readyStores() ([]*store.Store, error) {
 func (d *Runner) runOnEach(stores []*store.Store, r *state.Request) (tag string, err error) {
 	for _, at := range stores {
 		if tag, err = d.runOn(d.Tx.Participant(at), r); err != nil {
-			gaveUp := sqlstate.Of(err) == sqlstate.Canceled || sqlstate.Of(err) == sqlstate.LockNotAvailable // which leaves it half done in PostgreSQL too
+			gaveUp := slices.Contains([]string{sqlstate.Canceled, sqlstate.LockNotAvailable, sqlstate.Deadlock}, sqlstate.Of(err)) // which leaves it half done in PostgreSQL too
 			if d.Tx.Outcome == txn.Committed && r.Kind == analyze.DDL && !sqlstate.IsRefusal(err) && !gaveUp {
 				err = txn.OutcomeUnknown(at, err) // an earlier store has it
 			}
@@ -88,8 +89,7 @@ func (d *Runner) runOn(p *txn.Participant, r *state.Request) (string, error) {
 	case r.Kind == analyze.DDL:
 		return d.broadcastAlone(p, r)
 	}
-	tag, err := d.executor.RunSelfCommitting(p, r)
-	return tag, explainCollision(err)
+	return d.runUntilNotUpset(p, r)
 }
 
 // runUntilItWaits takes a statement that works concurrently as far as its first commit, and no further. It then waits for

@@ -9,6 +9,7 @@ import (
 	"github.com/jackc/pgx/v5/pgconn"
 
 	"cleave/internal/pg/sqlstate"
+	"cleave/internal/router/ddl"
 	"cleave/internal/router/exec"
 	"cleave/internal/router/keys"
 	"cleave/internal/router/sequences"
@@ -207,7 +208,11 @@ func (s *session) perform(r *state.Request) (string, error) {
 			}
 			declined = how
 		default:
-			return s.executor.Try(r)
+			tag, err := s.executor.Try(r)
+			if r.Kind == analyze.Truncate {
+				err = ddl.ExplainUpset(r, err)
+			}
+			return tag, err
 		}
 	}
 }
