@@ -49,6 +49,7 @@ type Conn struct {
 	cancelKey []byte
 	redial    func(context.Context) (net.Conn, error)
 	lost      error
+	spent     bool        // the unnamed portal is open, and has run to its end
 	cancelled atomic.Bool // a cancel request may still be on its way
 	reported  string      // client_encoding, as of the last pipeline
 }

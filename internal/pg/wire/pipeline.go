@@ -95,6 +95,9 @@ func (c *Conn) queue(kind stepKind, q *Query, p Portal) {
 		q = c.Mask(q)
 	}
 	c.out.bind(p.Name, c.prepare(q, &s), q)
+	if p.Name == "" {
+		c.spent = !p.BindOnly && p.MaxRows == 0
+	}
 	if p.BindOnly {
 		c.Queued++
 		if s.kind = bound; s.promise != nil {
@@ -181,6 +184,10 @@ func (c *Conn) QueueClosePortal(name string) { c.out.named('C', 'P', name) }
 
 // QueueSync ends an implicit transaction, and the reach of an error.
 func (c *Conn) QueueSync() {
+	if c.spent { // or an idle transaction would keep its snapshot, for which VACUUM and concurrent builds wait
+		c.spent = false
+		c.QueueClosePortal("")
+	}
 	c.out.Message('S', nil)
 	c.steps = append(c.steps, step{kind: sync})
 }

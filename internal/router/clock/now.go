@@ -182,6 +182,7 @@ func (c *Clock) ShareTime(r *state.Request) error {
 	}
 	c.unused = false
 	c.defined = c.defined || (r.Kind == analyze.DDL || r.HiddenDDL || r.Temp) && state.Mentions(r, analyze.TimeKeyword)
+	c.timeCall(r)
 	if err := c.refuseComparedTimes(r); err != nil {
 		return err
 	}

@@ -180,9 +180,17 @@ func (c *Clock) tellStatementTime(r *state.Request) error {
 	return nil
 }
 
+// timeCall is for a procedure that commits, whose store cannot be told. See cleave.time_of_call.
+// A word such as 'now' must be parsed in the transaction that uses it.
+func (c *Clock) timeCall(r *state.Request) {
+	if r.TimedByBind = r.Commits && r.Alone && r.Simple && r.Time.Statement && !r.Time.Words && c.canTell(); r.TimedByBind {
+		c.GiveBodies(shareClock)
+	}
+}
+
 // refuseComparedTimes is for stored code that would take a transaction's first query for a later one, as its store cannot be told.
 func (c *Clock) refuseComparedTimes(r *state.Request) error {
-	if !r.State.ComparesTimes || c.CanTellBuiltIns(r) || !r.Simple || c.Tx.Started.Before(c.message.came) {
+	if !r.State.ComparesTimes || c.CanTellBuiltIns(r) || r.TimedByBind || !r.Simple || c.Tx.Started.Before(c.message.came) {
 		return nil
 	}
 	e := sqlstate.Errorf(sqlstate.Unsupported, "statement_timestamp() would differ from now() in this transaction's first query")

@@ -299,6 +299,12 @@ func (x *Executor) RunSelfCommitting(p *txn.Participant, r *state.Request) (tag 
 				return err
 			}
 		}
+		if r.TimedByBind {
+			defer endTimeByBind(p)
+			if err := x.timeByBind(p, r); err != nil {
+				return err
+			}
+		}
 		defer x.ClaimNotifications(false, p)()
 		x.queueItself(p, r)
 		x.QueueSchemaCheck(p, r)

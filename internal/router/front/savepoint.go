@@ -3,6 +3,7 @@ package front
 import (
 	"slices"
 
+	"cleave/internal/pg/sqlstate"
 	"cleave/internal/router/state"
 )
 
@@ -44,7 +45,9 @@ func (s *session) rollbackToSavepoint(r *state.Request) (string, error) {
 		return "", err
 	}
 	for _, p := range tx.Begun() {
-		if err := tx.RollBackTo(p, tx.Log[at].Command("ROLLBACK TO")); err != nil {
+		if err := tx.RollBackTo(p, tx.Log[at].Command("ROLLBACK TO")); sqlstate.Of(err) == sqlstate.UndefinedSavepoint {
+			return "", state.ErrSavepointLost(r.Name) // a signal from outside has stopped the store before it made that
+		} else if err != nil {
 			return "", err
 		}
 	}

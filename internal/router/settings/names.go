@@ -2,6 +2,7 @@ package settings
 
 import (
 	"cmp"
+	"context"
 	"regexp"
 	"slices"
 	"strconv"
@@ -9,7 +10,9 @@ import (
 
 	pg "github.com/pganalyze/pg_query_go/v6"
 
+	"cleave/internal/pg/literal"
 	"cleave/internal/pg/sqlstate"
+	"cleave/internal/pg/wire"
 	"cleave/internal/router/state"
 	"cleave/internal/router/txn"
 	"cleave/internal/sql/analyze"
@@ -54,16 +57,33 @@ func (k *Keeper) noteObscure(p *txn.Participant, r *state.Request) {
 
 // noteCustom tells a participant's connection which custom settings the transaction may have defined there.
 func (k *Keeper) noteCustom(p *txn.Participant) {
+	if c := k.changed.Of(p); c.unread {
+		k.findDefined(p.Conn(), slices.DeleteFunc(slices.Clone(c.names), func(name string) bool { return !IsCustom(name) || p.Conn().Knows(name) }))
+	}
 	for _, name := range k.Settings.Custom() {
 		p.Conn().MayDefine(name)
 	}
-	for _, name := range k.changed.Of(p).names {
-		if k.changed.Of(p).unread && IsCustom(name) {
-			p.Conn().MayDefine(name)
-		}
-	}
 	if k.changed.Of(p).obscure {
 		p.Conn().MayDefine(obscureMark + strconv.FormatUint(k.custom.tried, 10))
+	}
+}
+
+// findDefined asks which of some names a failed statement has defined. A mere suspicion would pass for another session's setting,
+// and a pinned session cannot take another connection.
+func (k *Keeper) findDefined(conn *pool.Conn, names []string) {
+	const sql = `SELECT name FROM pg_catalog.unnest($1::pg_catalog.text[]) name WHERE pg_catalog.current_setting(name, true) IS NOT NULL`
+	if len(names) > 0 && conn.Lost() == nil && conn.TxStatus == 'I' {
+		if results, err := conn.Exec(context.Background(), wire.Text(sql, literal.Array(names))); err == nil {
+			names = nil
+			for _, row := range results[0].Rows {
+				if names = append(names, string(row[0])); conn.Pinned() {
+					k.Define(string(row[0]))
+				}
+			}
+		}
+	}
+	for _, name := range names {
+		conn.MayDefine(name)
 	}
 }
 

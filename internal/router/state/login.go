@@ -3,6 +3,9 @@ package state
 import (
 	"context"
 	"crypto/rand"
+	"slices"
+	"strconv"
+	"strings"
 
 	"github.com/jackc/pgx/v5"
 
@@ -35,25 +38,32 @@ func (r *Shared) vetLogin(ctx context.Context, at *store.Primary, logIn func(pas
 	} else if len(triggers) == 0 {
 		return logIn("")
 	}
-	name, err := r.countingTrigger(ctx, at, triggers)
-	switch {
-	case err != nil:
+	if triggers, err = r.countingTriggers(ctx, at, triggers); err != nil {
 		return &wire.LostError{Cause: err.Error()}
-	case name != "":
-		return ErrCountsLogins(name)
 	}
-	return withPass(ctx, at, logIn)
+	pass := []string{rand.Text()}
+	for _, t := range triggers {
+		var can bool
+		if err := at.Pool.QueryRow(ctx, `SELECT cleave.can_spare($1)`, t.Function).Scan(&can); err != nil {
+			return &wire.LostError{Cause: err.Error()}
+		} else if !can || t.Name < "\"" || t.Name >= "~" { // or it would not fire between cleave's two
+			return ErrCountsLogins(t.Name)
+		}
+		pass = append(pass, strconv.FormatUint(uint64(t.Function), 10))
+	}
+	return withPass(ctx, at, strings.Join(pass, ":"), logIn)
 }
 
 // withPass satisfies cleave.check_pass. The pass is void by the time that a client could read it.
-func withPass(ctx context.Context, at *store.Primary, logIn func(pass string) error) error {
+// Logins that spare functions take turns, since above READ COMMITTED the second to write one would fail.
+func withPass(ctx context.Context, at *store.Primary, pass string, logIn func(pass string) error) error {
 	tx, err := at.Pool.Begin(ctx)
 	if err != nil {
 		return &wire.LostError{Cause: err.Error()}
 	}
 	defer func() { _ = tx.Rollback(ctx) }() // or else its connection is closed
-	pass := rand.Text()
-	if _, err := tx.Exec(ctx, `SELECT pg_advisory_xact_lock_shared(cleave.pass_key($1))`, pass); err != nil {
+	const sql = `SELECT pg_advisory_xact_lock_shared(cleave.pass_key($1)), CASE WHEN $1 LIKE '%:%' THEN pg_advisory_xact_lock(hashtextextended('cleave login', 0)) END`
+	if _, err := tx.Exec(ctx, sql, pass); err != nil {
 		return &wire.LostError{Cause: err.Error()}
 	}
 	return logIn(pass)
@@ -64,18 +74,14 @@ type loginTrigger struct {
 	Function uint32
 }
 
-func (r *Shared) countingTrigger(ctx context.Context, at *store.Primary, triggers []loginTrigger) (name string, _ error) {
-	if _, err := at.Store.Refresh(ctx); err != nil { // its function may be new
-		return "", err
-	}
-	v, err := r.Tracker.Current(ctx)
+func (r *Shared) countingTriggers(ctx context.Context, at *store.Primary, triggers []loginTrigger) ([]loginTrigger, error) {
+	g, err := at.Store.Refresh(ctx) // its function may be new
 	if err != nil {
-		return "", err
+		return nil, err
 	}
-	for _, t := range triggers {
-		if v.Analyzer.CountsPooledLogins(t.Function, []string{"public"}) {
-			return t.Name, nil
-		}
+	v, err := r.Tracker.AwaitCatalog(ctx, g.State.Schema)
+	if err != nil {
+		return nil, err
 	}
-	return "", nil
+	return slices.DeleteFunc(triggers, func(t loginTrigger) bool { return !v.Analyzer.CountsPooledLogins(t.Function, []string{"public"}) }), nil
 }

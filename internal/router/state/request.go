@@ -22,10 +22,11 @@ type Request struct {
 	Alone  bool // nothing follows it before the client's Sync
 	Next   byte // the type of the message after its Execute
 
-	Recallable string // see GuardRecalls
-	OwnTime    bool   // it reads the time of the store that runs it
-	Rewritten  bool   // its query is no longer the client's text
-	Decoys     Decoys
+	Recallable  string // see GuardRecalls
+	OwnTime     bool   // it reads the time of the store that runs it
+	TimedByBind bool   // its statement_timestamp() is that of its Bind, which must begin its transaction
+	Rewritten   bool   // its query is no longer the client's text
+	Decoys      Decoys
 
 	Notification string // the NOTIFY that the router holds in place of its own
 

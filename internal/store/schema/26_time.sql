@@ -23,10 +23,19 @@ BEGIN
     setting := set_config(setting, coalesce(cleave.time_signature(micros) || micros, ''), true);
 END $$;
 
+-- A procedure that commits outlasts any signature. Its portal was made by the message that began its first transaction.
+-- A parallel worker has no portal, and knows only when the next message came.
+CREATE FUNCTION cleave.time_of_call() RETURNS timestamptz LANGUAGE plpgsql STABLE PARALLEL SAFE SET search_path = pg_catalog, pg_temp AS $$
+BEGIN
+    RETURN coalesce((SELECT creation_time FROM pg_cursors WHERE name = ''), (SELECT query_start FROM pg_stat_get_activity(pg_backend_pid())), CURRENT_TIMESTAMP);
+END $$;
+REVOKE ALL ON FUNCTION cleave.time_of_call FROM PUBLIC;
+
 -- To sign costs more than a trigger does. So a batch vouches for its times by a role that only a superuser can give a session.
 CREATE FUNCTION cleave.signed_time(setting text) RETURNS timestamptz LANGUAGE sql STABLE PARALLEL SAFE
 RETURN CASE WHEN starts_with(setting, '+') AND current_setting('session_replication_role') = 'local'
     THEN timestamptz 'epoch' + setting::bigint * interval '1 microsecond'
+    WHEN setting = 'call' THEN cleave.time_of_call()
     WHEN left(setting, 64) = cleave.time_signature(substr(setting, 65))
     THEN timestamptz 'epoch' + substr(setting, 65)::bigint * interval '1 microsecond' ELSE CURRENT_TIMESTAMP END;
 

@@ -341,10 +341,6 @@ BEGIN
         END IF;
         PERFORM cleave.define_again(definition, parsed);
     END LOOP;
-    -- The extension moddatetime is an updated_at trigger written in C.
-    FOR definition IN SELECT oid::regprocedure FROM pg_proc WHERE proname = 'moddatetime' AND probin = '$libdir/moddatetime' AND pg_has_role(proowner, 'USAGE') LOOP
-        PERFORM cleave.run_own_ddl(format('CREATE OR REPLACE FUNCTION %s RETURNS trigger LANGUAGE plpgsql AS %L', definition,
-            'BEGIN RETURN pg_catalog.jsonb_populate_record(NEW, pg_catalog.jsonb_build_object(TG_ARGV[0], pg_catalog.now())); END'));
-    END LOOP;
+    PERFORM cleave.share_moddatetime();
 END $$;
 REVOKE ALL ON FUNCTION cleave.time_readers, cleave.define_again, cleave.has_bad_syntax, cleave.share_time FROM PUBLIC;
