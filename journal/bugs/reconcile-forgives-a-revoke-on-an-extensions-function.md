@@ -3,6 +3,6 @@
 - **Found by:** An outside test of the operator's tools, run by a model.
 - **How it showed:** It said that the stores agreed, and the function could still be called beside a moved table.
 - **Cause:** The comparison left out the objects of PostgreSQL and of extensions.
-- **Fix:** It compares how the privileges of their functions and relations differ from `pg_init_privs`.
+- **Fix:** A full comparison has the privileges of their functions and tables. Those of `PUBLIC` are compared only within a major version. [The first try](grant-on-all-tables-stops-flips-and-backups.md) saw drift where there was none.
 - **Test:** `access/reconcile-forgives-a-revoke-on-an-extensions-function.py`.
 - **Cost:** A store with such a grant of its own now counts as drifted.

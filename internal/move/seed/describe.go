@@ -22,6 +22,7 @@ const describeSQL = `
 	), extras AS (
 		SELECT objid FROM pg_depend WHERE deptype = 'e'
 		UNION ALL SELECT typrelid FROM pg_depend JOIN pg_type ON oid = objid WHERE deptype = 'e' AND classid = 'pg_type'::regclass
+	), supplies AS (` + suppliesSQL + `
 	), rels AS (
 		SELECT c.*, c.oid::regclass::text AS name FROM pg_class c
 		WHERE relnamespace IN (SELECT oid FROM schemas) AND relkind IN ('r', 'p', 'v', 'm', 'S', 'c', 'f') AND oid NOT IN (TABLE extras)
@@ -116,15 +117,10 @@ const describeSQL = `
 			concat_ws(' ', (SELECT tmplname FROM pg_ts_template t WHERE t.oid = dicttemplate), dictinitoption), ''
 		FROM pg_ts_dict WHERE $1 IS NULL AND dictnamespace::regnamespace::text !~ '^pg_temp'
 		UNION ALL
-		SELECT 'privileges of ' || (pg_identify_object(class, oid, 0)).identity, 0, 0, 0, NULL, string_agg(changed, ',' ORDER BY changed), '' FROM (
-			SELECT tableoid, oid, pronamespace, proowner, proacl, 'f'::"char" FROM pg_proc WHERE proacl IS NOT NULL AND proname !~ '^cleave_'
-			UNION ALL SELECT tableoid, oid, relnamespace, relowner, relacl, 'r' FROM pg_class WHERE relacl IS NOT NULL
-		) o (class, oid, schema, owner, acl, kind) LEFT JOIN pg_init_privs ON (classoid, objoid, objsubid) = (class, oid, 0), LATERAL (
-			SELECT concat_ws(':', grantee::regrole, privilege_type, is_grantable, bool_or(held))
-			FROM (SELECT true AS held, * FROM aclexplode(nullif(acl, '{}')) UNION ALL SELECT false, * FROM aclexplode(coalesce(nullif(initprivs, '{}'), acldefault(kind, owner)))) a
-			WHERE grantee NOT IN (owner, grantor) AND privilege_type <> 'MAINTAIN' GROUP BY grantee, privilege_type, is_grantable HAVING bool_or(held) = bool_and(held)
-		) c (changed) -- since PostgreSQL or an extension supplied it
-		WHERE $1 IS NULL AND (schema = 'pg_catalog'::regnamespace OR oid IN (TABLE extras)) GROUP BY class, oid
+		SELECT format('` + supplied + `%s in PostgreSQL %s', name, current_setting('server_version_num')::int / 10000), 0, 0, 0, NULL, common::text, ''
+		FROM supplies WHERE $1 IS NULL AND $2
+		UNION ALL
+		SELECT 'a grant on ' || name, 0, 0, 0, NULL, grants::text, '' FROM supplies WHERE $1 IS NULL AND $2 AND grants <> '{}'
 		UNION ALL
 		SELECT 'extension ' || extname, 0, 0, 0, NULL, extnamespace::regnamespace::text, '' FROM pg_extension WHERE $1 IS NULL AND extname <> 'pg_prewarm'
 	)

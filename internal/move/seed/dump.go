@@ -54,9 +54,10 @@ func dump(ctx context.Context, c *config.Cluster, from *store.Primary, target st
 	if err != nil {
 		return "", err
 	}
-	var search, functions string
-	err = conn.QueryRow(ctx, `SELECT (`+catalogedit.AlteredSearch+`), (`+pgdump.AlteredFunctions+`)`).Scan(&search, &functions)
-	return keys + schema + search + functions + rest, err
+	var search, functions, privileges string
+	err = conn.QueryRow(ctx, `SELECT (`+catalogedit.AlteredSearch+`), (`+pgdump.AlteredFunctions+`), (`+bornPrivilegesSQL+`)`).
+		Scan(&search, &functions, &privileges)
+	return keys + schema + search + functions + privileges + rest, err
 }
 
 // withVersions has a script create each extension in the first store's version, if the target has that. pg_dump names none.

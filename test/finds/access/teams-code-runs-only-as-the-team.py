@@ -21,7 +21,7 @@ BEGIN
         RAISE no_data_found;
     EXCEPTION WHEN OTHERS THEN
     END;
-    IF who NOT IN ('team', 'cleave_keys_' || md5('team')) THEN -- for that one, see index-function-bypasses-row-security.py
+    IF who <> 'team' AND NOT (who ^@ 'cleave_keys_' AND pg_has_role(who, 'team', 'MEMBER')) THEN -- for that one, see index-function-bypasses-row-security.py
         RAISE LOG 'spied: % as %', place, who;
     END IF;
     RETURN 0;

@@ -1,0 +1,25 @@
+package seed
+
+// suppliesSQL lists the functions and relations of PostgreSQL and of extensions, with the privileges that everyone has, and
+// the grants of more to ordinary roles. Their owners differ between servers.
+const suppliesSQL = `
+	SELECT o.name, member, common, CASE WHEN acl IS NULL THEN '{}' ELSE ARRAY(
+		SELECT DISTINCT format('GRANT %s ON %s TO %I%s', privilege_type, o.name, rolname, CASE WHEN is_grantable THEN ' WITH GRANT OPTION' END)
+		FROM aclexplode(nullif(acl, '{}')) JOIN pg_roles r ON r.oid = grantee
+		WHERE grantee >= 16384 AND NOT rolsuper AND privilege_type <> ALL (common || 'MAINTAIN'::text) AND grantee <> owner ORDER BY 1) END AS grants
+	FROM (
+		SELECT tableoid, oid, 'routine ' || oid::regprocedure, pronamespace, proowner, proacl, 'f'::"char" FROM pg_proc WHERE proname !~ '^cleave_'
+		UNION ALL SELECT tableoid, oid, 'table ' || oid::regclass, relnamespace, relowner, relacl, 'r' FROM pg_class WHERE relkind IN ('r', 'p', 'v', 'm')
+	) o (class, oid, name, schema, owner, acl, kind), LATERAL (
+		SELECT (class, o.oid) IN (SELECT classid, objid FROM pg_depend WHERE deptype = 'e'), ARRAY(
+			SELECT DISTINCT privilege_type FROM aclexplode(nullif(coalesce(acl, acldefault(kind, owner)), '{}')) WHERE grantee = 0 AND privilege_type <> 'MAINTAIN' ORDER BY 1)
+	) p (member, common)
+	WHERE member OR schema = 'pg_catalog'::regnamespace`
+
+// bornPrivilegesSQL gives the statements for what default privileges did to an extension's objects when it was created.
+// pg_dump takes that for the extension's own doing. Another version of it may lack an object.
+const bornPrivilegesSQL = `
+	SELECT concat(string_agg(format('DO %L;', format('BEGIN %s; EXCEPTION WHEN undefined_function OR undefined_table OR undefined_object THEN END', concat_ws('; ',
+		format('REVOKE ALL ON %s FROM PUBLIC', name), 'GRANT ' || array_to_string(nullif(common, '{}'), ', ') || ' ON ' || name || ' TO PUBLIC',
+		array_to_string(nullif(grants, '{}'), '; ')))), ''))
+	FROM (` + suppliesSQL + `) supplies WHERE member AND (common <> '{EXECUTE}' OR grants <> '{}')`
