@@ -106,14 +106,21 @@ func (s *scan) unpacked(c *catalog.Column, element string) string {
 
 // tellsDomains says whether a statement's answer can depend on a value's domain. Clients are told only base types.
 func (c *compiler) tellsDomains() bool {
+	isOwn := func(op string) bool {
+		return slices.ContainsFunc(c.catalog.Operators(op), func(f *catalog.Function) bool { return f.Extension == "" })
+	}
+	namesOwn := func(name []*pg.Node) bool {
+		_, op := analyze.SplitName(name)
+		return isOwn(op)
+	}
 	return find[*pg.IntoClause](c.tree) != nil ||
+		slices.ContainsFunc(plainOperators, isOwn) || // which USING, IN, CASE and BETWEEN call unnamed
+		contains(func(n *pg.SubLink) bool { return n.OperName != nil && namesOwn(n.OperName) }, c.tree) ||
+		slices.ContainsFunc(c.Cache.CalledUnseen(c.tree, c.Statement.Plan), func(f *catalog.Function) bool { return !f.Builtin && f.Extension == "" }) ||
 		contains(func(n *pg.A_ArrayExpr) bool { return find[*pg.ColumnRef](n.Elements...) != nil }, c.tree) ||
 		contains(func(n *pg.SubLink) bool { return n.SubLinkType == pg.SubLinkType_ARRAY_SUBLINK }, c.tree) ||
 		contains(func(n *pg.ResTarget) bool { return find[*pg.RowExpr](n.Val) != nil }, c.tree) ||
-		contains(func(n *pg.A_Expr) bool {
-			_, op := analyze.SplitName(n.Name)
-			return slices.ContainsFunc(c.catalog.Operators(op), func(f *catalog.Function) bool { return f.Extension == "" })
-		}, c.tree) ||
+		contains(func(n *pg.A_Expr) bool { return namesOwn(n.Name) }, c.tree) ||
 		c.calls(func(f *catalog.Function) bool {
 			return !f.Builtin || strings.HasPrefix(f.Name, "pg_") || strings.HasPrefix(f.Name, "array_")
 		}, c.tree)

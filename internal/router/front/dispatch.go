@@ -85,6 +85,10 @@ func (s *session) dispatchOnce(r *state.Request) (tag string, err error) {
 	if err := s.Tx.Interruption(); err != nil && r.Kind != analyze.Rollback && r.Kind != analyze.Commit {
 		return "", err
 	}
+	if tag := ddl.SkippedMaintenance(r); tag != "" {
+		s.NoRows(r)
+		return tag, nil
+	}
 	if r.Private && (!analyze.IsOption(r.Name) || r.Kind != analyze.Set && r.Kind != analyze.Show) {
 		return "", state.ErrPrivate
 	}

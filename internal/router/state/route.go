@@ -50,9 +50,7 @@ func (s *Session) route(plan *analyze.Plan, homes []*store.Store) ([]*store.Stor
 	if at := s.stateHome(plan); at != nil && len(homes) == 0 {
 		homes = append(homes, at)
 	}
-	// A query that reads the catalog beside a table must see the first store's, unless it joins the two by tableoid.
-	needsFirst = needsFirst || plan.State.ReadsCatalog && !plan.State.ListsCursors && plan.Kind == analyze.Select && !plan.MayWrite && !plan.State.TableOID &&
-		len(plan.Locks)+len(plan.Sequences) == 0
+	needsFirst = needsFirst || plan.QueriesCatalog()
 	if len(homes) == 0 {
 		needsFirst = needsFirst || plan.SystemCatalog || plan.Unknown || plan.MayWrite || plan.Opaque || plan.SessionState || plan.BackendPID
 		if !needsFirst {

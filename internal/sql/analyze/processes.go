@@ -121,8 +121,8 @@ func seesPIDs(tree *pg.Node) bool {
 	return slices.ContainsFunc(processQueries(tree), func(q processQuery) bool {
 		return q.renames || slices.ContainsFunc(Find[*pg.Node](q.SelectStmt), func(n *pg.Node) bool { return q.hasPID(n) && !slices.Contains(harmless, n) })
 	}) || slices.ContainsFunc(Find[*pg.FuncCall](tree), func(call *pg.FuncCall) bool {
-		_, name := SplitName(call.Funcname)
-		return processFunction.MatchString(name) && !signalsItself(call)
+		schema, name := SplitName(call.Funcname)
+		return processFunction.MatchString(name) && !signalsItself(call) || schema == "cleave" && name == "signal" // as the router has rewritten it
 	})
 }
 

@@ -33,7 +33,7 @@ type analysis struct {
 	cascading     []*catalog.ForeignKey // the actions that have led here
 
 	xmin           ownRows
-	lockList       lockList
+	others         others
 	readsClass     bool // its own text reads pg_class
 	hidesSettings  bool // a function or view reads pg_settings
 	namesSource    bool // some code names one of its columns that differ on a pooled connection

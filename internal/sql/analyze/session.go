@@ -128,7 +128,7 @@ func (a *analysis) stateInExpression(s scope, m message) {
 	switch n := m.(type) {
 	case *pg.ColumnRef:
 		row, name := SplitName(n.Fields)
-		a.lockList.noteColumn(name)
+		a.others.noteColumn(name)
 		a.namesSource = a.namesSource || name == "source" || name == "reset_val"
 		if slices.Contains(ClassStatistics, name) && !s.own {
 			a.plan.State.HiddenFact = name
@@ -208,7 +208,7 @@ func (a *analysis) stateInStatement(tree *pg.Node) {
 	}
 	l.Facts = l.Facts || a.readsSettings && a.plan.Kind != DDL && (mayRead(tree, "source") || mayRead(tree, "reset_val"))
 	l.HidesSource = a.hidesSettings && (a.namesSource || a.passesSource && mayRead(tree, "source")) && a.plan.Kind != DDL
-	a.judgeLockList()
+	a.judgeOthers(tree)
 	l.SetsLocally = a.onlySetsLocally(tree.GetSelectStmt())
 	l.Folds = l.Folds || a.folds()
 	if a.plan.Kind != DDL {
@@ -223,7 +223,7 @@ func (a *analysis) stateInStatement(tree *pg.Node) {
 // stateInRelation notes a read of a system relation.
 func (a *analysis) stateInRelation(s scope, r *catalog.Relation) {
 	l := &a.plan.State
-	a.lockList.noteRelation(s, r)
+	a.others.noteRelation(s, r)
 	l.ListsCursors = l.ListsCursors || r.Name == "pg_cursors"
 	a.plan.LargeObjects = a.plan.LargeObjects || strings.HasPrefix(r.Name, "pg_largeobject")
 	if r.Name == "pg_prepared_statements" && (!s.own || s.stored) {

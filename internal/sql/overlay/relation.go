@@ -123,7 +123,7 @@ func (w *rewriter) settings() string {
 
 // materializedViews gives pg_matviews. Only a view's owner knows whether it is filled.
 func (w *rewriter) materializedViews() string {
-	const name = `pg_catalog.format('%I.%I', schemaname, matviewname)`
+	const name = `cleave.qualified(schemaname, matviewname)`
 	filled := w.gather(w.Owners(`SELECT pg_catalog.jsonb_object_agg(`+name+`, ispopulated) FROM pg_catalog.pg_matviews WHERE $1::jsonb ? `+name, nil))
 	if filled == "" {
 		return ""
@@ -137,7 +137,7 @@ var unwritable = strings.NewReplacer("anyarray", "text", "pg_ndistinct", "text",
 
 // columnStatistics gives pg_stats, or a view of extended statistics.
 func (w *rewriter) columnStatistics(relation string) string {
-	const name = `pg_catalog.format('%I.%I', schemaname, tablename)`
+	const name = `cleave.qualified(schemaname, tablename)`
 	moved := w.gather(w.Owners(`SELECT $1::jsonb`, nil))
 	if moved == "" {
 		return ""

@@ -1,7 +1,11 @@
 -- Helpers for statements that ask one store's catalog what only another store knows.
 
+-- A relation's name as the routers spell it.
+CREATE FUNCTION cleave.qualified(schema name, relation name) RETURNS text LANGUAGE sql STABLE PARALLEL SAFE SET quote_all_identifiers = off
+RETURN format('%I.%I', schema, relation);
+
 -- A name for a relation that is the same in every store.
-CREATE FUNCTION cleave.relation_key(relation oid) RETURNS text LANGUAGE sql STABLE STRICT PARALLEL SAFE
+CREATE FUNCTION cleave.relation_key(relation oid) RETURNS text LANGUAGE sql STABLE STRICT PARALLEL SAFE SET quote_all_identifiers = off
 RETURN (SELECT CASE WHEN c.relkind = 't'
         THEN (SELECT 'toast of ' || identity FROM pg_depend, pg_identify_object(refclassid, refobjid, 0)
             WHERE (classid, objid, deptype) = ('pg_class'::regclass, c.oid, 'i'))
@@ -9,7 +13,7 @@ RETURN (SELECT CASE WHEN c.relkind = 't'
     FROM pg_class c WHERE c.oid = relation);
 
 -- The relations whose names are in a JSON array, with their indexes and TOAST tables.
-CREATE FUNCTION cleave.relations_of(names jsonb) RETURNS SETOF oid LANGUAGE sql STABLE
+CREATE FUNCTION cleave.relations_of(names jsonb) RETURNS SETOF oid LANGUAGE sql STABLE SET quote_all_identifiers = off
 BEGIN ATOMIC
     SELECT relation FROM pg_class c,
         unnest(ARRAY[c.oid, nullif(reltoastrelid, 0)] || ARRAY(SELECT indexrelid FROM pg_index WHERE indrelid = c.oid)) relation

@@ -3,7 +3,7 @@
 
 Promise: R12 (traffic goes on meanwhile).
 Cause: a DROP that finds nothing was broadcast as DDL, and waited for the lock 'cleave ddl', which backup.Write holds throughout.
-The backup's pg_dump is held at a catalog, to stand for a large database. CONTROL=1 leaves the DROP out."""
+The backup's pg_dump is held at a catalog that it alone reads, to stand for a large database. CONTROL=1 leaves the DROP out."""
 import subprocess
 import time
 
@@ -18,9 +18,9 @@ with cluster("shared,s1", nodes=1, routers=1) as c:
     c.split("g", "orders", "s1")
     conn.execute("SET statement_timeout = '5s'")
     direct = connect(c.primary("shared")["dsn"])
-    direct.execute("BEGIN; LOCK pg_ts_template")
+    direct.execute("BEGIN; LOCK pg_conversion")
     with subprocess.Popen([CLEAVE, "backup", c.dir / "shop.sql"], env=c.env) as backup:
-        while not direct.execute("SELECT FROM pg_locks WHERE relation = 'pg_ts_template'::regclass AND NOT granted").rowcount:
+        while not direct.execute("SELECT FROM pg_locks WHERE relation = 'pg_conversion'::regclass AND NOT granted").rowcount:
             assert backup.poll() is None, "missed pg_dump"
             time.sleep(0.01)
         got = answer(conn, ("" if CONTROL else VOID) + "CREATE TEMP TABLE report AS TABLE customers")

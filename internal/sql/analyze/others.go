@@ -1,0 +1,43 @@
+package analyze
+
+import (
+	pg "github.com/pganalyze/pg_query_go/v6"
+
+	"cleave/internal/sql/catalog"
+)
+
+// others is what a statement asks about other sessions. Only the first store has their advisory locks and their process ids.
+type others struct {
+	locks, keys bool // it reads pg_locks, and names the columns that tell which advisory lock a row is
+	activity    bool // its own text reads pg_stat_activity
+}
+
+func (o *others) noteRelation(s scope, r *catalog.Relation) {
+	o.locks = o.locks || r.Name == "pg_locks"
+	o.activity = o.activity || r.Name == "pg_stat_activity" && s.own && !s.stored
+}
+
+func (o *others) noteColumn(name string) { o.keys = o.keys || name == "objid" || name == "classid" }
+
+// judgeOthers keeps such a statement out of the other stores, unless the first evaluates it in any case.
+func (a *analysis) judgeOthers(tree *pg.Node) {
+	p, o := a.plan, a.others
+	if p.Kind == DDL || len(p.Reads)+len(p.Writes)+len(p.Locks)+len(p.Sequences) == 0 {
+		return
+	}
+	asks := o.locks && o.keys
+	if !p.BackendPID { // notePIDs judges one that may be looking for itself
+		if (p.SystemCatalog || p.Private) && seesPIDs(tree) {
+			p.SystemCatalog, p.State.ReadsCatalog, asks = true, true, true
+		}
+		asks = asks || o.activity || a.seesPIDs
+	}
+	if asks && !p.QueriesCatalog() {
+		a.needsFirstStore("the list of sessions or of their locks")
+	}
+}
+
+// QueriesCatalog says whether a statement is a plain query that must see the first store's catalog. One that joins a table by tableoid must not.
+func (p *Plan) QueriesCatalog() bool {
+	return p.State.ReadsCatalog && !p.State.ListsCursors && p.Kind == Select && !p.MayWrite && !p.State.TableOID && len(p.Locks)+len(p.Sequences) == 0
+}
