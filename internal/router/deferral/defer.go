@@ -57,7 +57,7 @@ func (d *Deferral) TryDefer(r *state.Request) (tag string, err error) {
 		return "", err
 	}
 	if d.answering.start(); !d.studyHotUse(r) {
-		return "", nil
+		return "", d.outwaitAsHolder(r) // an open order may have outlasted its table's heat
 	}
 	if ok, err := d.awaitPause(r); !ok {
 		return "", err

@@ -49,7 +49,7 @@ func (item *deferred) matched() (n int) {
 func (d *Deferral) rehearseUpdate(r *state.Request, at *store.Store) (answer, error) {
 	u, wait := &d.use, d.canWait(r)
 	if u.Returns && !wait {
-		return answer{obstacle: errReturns}, nil
+		return answer{obstacle: errReturns}, d.outwaitAsHolder(r)
 	}
 	if len(d.held) > 0 && !d.sole && d.Tx.HasWritten(at) {
 		return answer{obstacle: errHolds}, nil
@@ -131,13 +131,13 @@ func (d *Deferral) foresee(r *state.Request, item *deferred) (answer, error) {
 			}
 		case !every(func(step shape.Step) bool { return step.Passes }):
 			return answer{doomed: true}, nil
-		case plenty || sole:
+		case sole || plenty && (outwaited || !d.endangersLarger(r, item, rivals)):
 			return answer{}, nil
-		case u.rivals > 0 && !outwaited && d.shouldYield(item, start):
+		case !plenty && u.rivals > 0 && !outwaited && d.shouldYield(item, start):
 			if !d.yieldToRivals(u, item, min(2*time.Millisecond+time.Since(start)/4, longestYield)) {
 				return answer{}, d.Tx.Interruption()
 			}
-		case !outwaited && d.mayOutwaitStakes(item):
+		case !outwaited && (plenty || d.mayOutwaitStakes(item)):
 			outwaited = true
 			if err := d.outwaitStakes(item); err != nil {
 				return answer{}, err

@@ -2,7 +2,10 @@ package deferral
 
 import (
 	"context"
+	"math/bits"
 	"slices"
+	"strconv"
+	"strings"
 	"time"
 
 	"cleave/internal/base/sleep"
@@ -10,6 +13,7 @@ import (
 	"cleave/internal/hot/batch"
 	"cleave/internal/hot/queue"
 	"cleave/internal/hot/shape"
+	"cleave/internal/router/state"
 	"cleave/internal/store"
 )
 
@@ -33,6 +37,10 @@ func (d *Deferral) stake(item *deferred) {
 	origin, err := d.queueOrigin()
 	if err != nil || item.matched() == 0 {
 		return
+	}
+	if size := sizeOf(item.amount()); size > 0 {
+		d.announce(takenBy(item.table.Table, 0))
+		d.announce(takenBy(item.table.Table, size))
 	}
 	ctx, end := context.WithCancel(context.Background())
 	d.stakes = append(d.stakes, end)
@@ -71,4 +79,72 @@ func (d *Deferral) outwaitStakes(item *deferred) error {
 	}
 	_, err := d.askQueue([]*store.Store{item.at}, &batch.Request{Request: queue.Request{Want: queue.Outwait, Rows: rowsOf(item)}})
 	return err
+}
+
+// outwaitAsHolder comes before an update that must lock its row, while others of its table are deferred. It is rehearsed all the same,
+// to learn whether it could take the last of that row.
+func (d *Deferral) outwaitAsHolder(r *state.Request) error {
+	u := &d.use
+	if u.template == nil || u.Kind != shape.Update || d.held != nil || d.ticket.taken ||
+		!d.hot.heat.HasDeferredWrites(batchedIn(u.Table.Qualified)) || d.obstacle(r) != "" {
+		return nil
+	}
+	at, err := d.Tx.Locate(u.Table, true)
+	if err != nil || d.Tx.HasWritten(at) || d.mayHaveLocked(u.Table) {
+		return err
+	}
+	sc, obstacle := d.scriptOfWrite(d.use.template, at)
+	if obstacle != "" {
+		return nil
+	}
+	if item := (&deferred{at: at, table: sc.probe.Table, script: sc}); d.leavesLess(r, item, 1) {
+		return d.outwaitStakes(item)
+	}
+	return nil
+}
+
+// leavesLess says whether an update that may wait for stakes would leave too little for so many of its like.
+func (d *Deferral) leavesLess(r *state.Request, item *deferred, likes int) bool {
+	_, a, err := d.probeUpdate(r, item, likes)
+	return err == nil && a == answer{} && d.mayOutwaitStakes(item) &&
+		slices.ContainsFunc(item.steps, func(step shape.Step) bool { return step.Matches && step.Passes && !step.Plenty })
+}
+
+// A row can have plenty for small orders and too little for a large one that is open. So routers also tell each other how large those are.
+
+const maxSize = 15
+
+// sizeOf returns the least n for which an amount is under 4 << 2n.
+func sizeOf(amount uint64) int { return min(max(bits.Len64(amount)-1, 0)/2, maxSize) }
+
+// takenBy is announced as a table is. Size 0 stands for any other.
+func takenBy(table string, size int) string { return "\x00size " + strconv.Itoa(size) + " " + table }
+
+// amount guesses how much an update takes, as the largest integer that its condition and checks are given. No answer rests on that.
+func (item *deferred) amount() (most uint64) {
+	change := item.script.probe.Spec.Update
+	for _, step := range item.steps {
+		for i, input := range change.Inputs {
+			text, _ := shape.Text(input.Carrier, step.Inputs[i])
+			n, err := strconv.ParseUint(strings.TrimPrefix(text, "-"), 10, 32)
+			if err == nil && n > max(most, 1) && strings.Contains(change.Guard+change.Passes, shape.InputName(i)) {
+				most = n
+			}
+		}
+	}
+	return max(most, 1)
+}
+
+// endangersLarger is for an update that leaves enough for so many rivals of its own size.
+func (d *Deferral) endangersLarger(r *state.Request, item *deferred, rivals int) bool {
+	known := func(size int) bool { return d.hot.heat.HasDeferredWrites(takenBy(item.table.Table, size)) }
+	if !known(0) || d.Tx.HasWritten(item.at) {
+		return false
+	}
+	size := maxSize
+	for size > 0 && !known(size) {
+		size--
+	}
+	likes := int(4<<(2*size)/item.amount()) + 1 //nolint:gosec // it is under 1 << 33
+	return likes > rivals && d.leavesLess(r, new(*item), min(likes, 1<<28))
 }

@@ -1,5 +1,4 @@
 #!/usr/bin/python3
-# Expected to fail.
 """An order that was told "UPDATE 1" is placed, although smaller ones would leave too little for it and enough for their like."""
 from typing import Any
 
