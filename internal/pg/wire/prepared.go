@@ -93,6 +93,18 @@ func (c *Conn) parse(name string, q *Query) {
 // Deallocate has the next pipeline close a statement that PREPARE may have made, even in a transaction that has failed.
 func (c *Conn) Deallocate(name string) { c.prepared.evicted = append(c.prepared.evicted, name) }
 
+// ForgetPreparedIf is ForgetPrepared for some statements.
+func (c *Conn) ForgetPreparedIf(outdated func(sql string) bool) {
+	if c.prepared.names == nil {
+		return
+	}
+	for _, key := range c.prepared.names.Keys() {
+		if outdated(key.sql) {
+			c.prepared.names.Remove(key)
+		}
+	}
+}
+
 // ForgetPrepared makes every statement be prepared afresh, as it must after a schema change.
 func (c *Conn) ForgetPrepared() {
 	if c.prepared.names != nil {

@@ -10,6 +10,7 @@ import (
 	"cleave/internal/pg/auth"
 	"cleave/internal/pg/wire"
 	"cleave/internal/router/lazy"
+	"cleave/internal/router/txn"
 	"cleave/internal/router/view"
 	"cleave/internal/store"
 	"cleave/internal/store/pool"
@@ -26,7 +27,7 @@ type understudy struct {
 	at       *store.Store // the table's owner by then
 	login    auth.Login
 	settings *pool.Settings
-	schema   uint64
+	schema   txn.KnownSchema
 }
 
 // foreseeScript follows a rehearsal. It does not wait.
@@ -37,7 +38,7 @@ func (d *Deferral) foreseeScript(sc *script) {
 	}
 	settings, err := d.keeper.RehearsalSettings()
 	if at := v.Next.Place(t.Table.Group).Store; err == nil && at != nil && at.Last().Valid() {
-		u := &understudy{d.hot, t, v.Next, at, d.Login, settings, d.Tx.SchemaStamp()}
+		u := &understudy{d.hot, t, v.Next, at, d.Login, settings, d.Tx.KnownSchema()}
 		go u.learn(&script{described: sc.described}, d.use.query.Clone())
 	}
 }
@@ -92,14 +93,11 @@ func (u *understudy) describe(sql string, oids []uint32) (*described, error) {
 
 // adopt does for a connection what its session's transaction would.
 func (u *understudy) adopt(ctx context.Context, conn *pool.Conn) error {
-	if conn.Schema != u.schema {
-		conn.ForgetPrepared()
-		conn.Schema = u.schema
-	}
+	u.schema.Impose(conn)
 	if u.at.Index == 0 {
 		return nil
 	}
-	oids, err := u.OIDs.Get(ctx, u.at, u.schema)
+	oids, err := u.OIDs.Get(ctx, u.at, u.schema.Stamp)
 	if err == nil {
 		conn.Translator = oids
 	}

@@ -137,17 +137,20 @@ func (x *Executor) spares(ctx context.Context, version int64, plan *analyze.Plan
 		_, _ = first.Refresh(ctx) // after a failure it shows another version
 	}
 	altered := first.Last().State.Altered
-	if altered == nil || altered.Version != version || version != plan.Version+1 || !strategy.Transparent(plan) || plan.Stored != nil {
+	if altered == nil || altered.Version != version || version != plan.Version+1 || !strategy.Transparent(plan) {
 		return false
 	}
 	concerns := func(rel *catalog.Relation) bool {
-		return rel.Kind != catalog.Table || rel.Children != nil || rel.RowSecurity || altered.Tables[rel.OID] != "" ||
+		return rel.Kind != catalog.Table || rel.Children != nil || rel.RowSecurity || rel.HasRules || altered.Tables[rel.OID] != "" ||
 			slices.Contains(slices.Collect(maps.Values(altered.Tables)), rel.Name)
 	}
-	reachesFurther := func(rel *catalog.Relation) bool {
-		return rel.ReferencedBy != nil || rel.Triggers != nil || rel.HasRules
-	}
-	return !slices.ContainsFunc(slices.Concat(plan.Reads, plan.Writes, plan.Locks, plan.Consults), concerns) && !slices.ContainsFunc(plan.Writes, reachesFurther)
+	return !slices.ContainsFunc(slices.Concat(plan.Reads, plan.Writes, plan.Locks, plan.Consults), concerns) && !slices.ContainsFunc(plan.Changes, reachesChildren)
+}
+
+func reachesChildren(change analyze.Change) bool {
+	return slices.ContainsFunc(change.Table.ReferencedBy, func(key *catalog.ForeignKey) bool {
+		return change.Deleted || slices.ContainsFunc(key.ParentColumns, func(c *catalog.Column) bool { return c.Generated || slices.Contains(change.Columns, c) })
+	})
 }
 
 var errUnsurveyed = sqlstate.Errorf(sqlstate.Retry, "a table or function has just been changed by DDL that bypassed the routers")

@@ -36,7 +36,7 @@ func (s *session) describeStatement(st *statement) error {
 // adoptDescription fixes a statement's types, so that no later parse of its text can choose others. Only the first store
 // knows the OID of a type that the transaction may have made.
 func (s *session) adoptDescription(st *statement, d *state.Description) {
-	if st.description = d; !state.IsAnalysed(st.Plan) {
+	if st.description, st.checked = d, d.Schema; !state.IsAnalysed(st.Plan) {
 		return
 	}
 	oids := (&wire.Fields{Rest: d.Params}).OIDs()
@@ -61,7 +61,7 @@ func (s *session) revalidate(st *statement) error {
 	if err := s.keepConstants(st); err != nil {
 		return err
 	}
-	if s.isCurrent(st.description) {
+	if s.isCurrent(st) {
 		return nil
 	}
 	d, err := s.askDescription(st)
@@ -78,14 +78,19 @@ func (s *session) revalidate(st *statement) error {
 	return nil
 }
 
-func (s *session) isCurrent(d *state.Description) bool {
-	return d.Schema == s.Tx.SchemaStamp() && d.Path == s.Env.SearchPath
+func (s *session) isCurrent(st *statement) bool {
+	now := s.Tx.KnownSchema()
+	if st.description.Path != s.Env.SearchPath || !now.Keeps(st.checked, st.text) {
+		return false
+	}
+	st.checked = now.SchemaMark
+	return true
 }
 
 // askDescription needs no particular store, since each has the whole schema. It stays inside the transaction when that
 // has changed the schema or the settings, or may hold locks that a schema change is queued behind.
 func (s *session) askDescription(st *statement) (*state.Description, error) {
-	d := &state.Description{Params: []byte{0, 0}, Schema: s.Tx.SchemaStamp(), Path: s.Env.SearchPath}
+	d := &state.Description{Params: []byte{0, 0}, Schema: s.Tx.KnownSchema().SchemaMark, Path: s.Env.SearchPath}
 	if st.Plan == nil || st.Kind == analyze.Begin || state.EndsFailure(st.Kind) {
 		return d, nil
 	}
@@ -109,7 +114,7 @@ func (s *session) askDescription(st *statement) (*state.Description, error) {
 	if st.Unknown || len(s.Pinned) > 0 || len(st.text) > maxSharedText || s.Tx.Last != nil {
 		return ask()
 	}
-	key := descriptionKey{d.Schema, s.Login.User, s.Settings.Key(), st.text, fmt.Sprint(st.oids), 0}
+	key := descriptionKey{d.Schema.Stamp, s.Login.User, s.Settings.Key(), st.text, fmt.Sprint(st.oids), 0}
 	if st.description == nil { // the router may not yet know of a direct client's DDL
 		key.moment = time.Now().UnixNano() / int64(sharedFor)
 	}

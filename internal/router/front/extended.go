@@ -40,6 +40,7 @@ type statement struct {
 	runs     int
 
 	description *state.Description // always there for a named statement that PostgreSQL analyses
+	checked     txn.SchemaMark     // the last under which that is known to hold
 	promise     *wire.Promise
 }
 

@@ -109,7 +109,7 @@ func (s *session) readFollower(unread *wire.Fields, unnamed *statement, plain fu
 
 func (s *session) mayFollow(st *statement) bool {
 	return st.analyzer == s.Tx.View.Analyzer && slices.Equal(st.Path, s.Env.Path) &&
-		(st.description == nil || s.isCurrent(st.description) && !s.mayMisread(st))
+		(st.description == nil || s.isCurrent(st) && !s.mayMisread(st))
 }
 
 func (c *convoy) Tables() (read []*catalog.Relation) {

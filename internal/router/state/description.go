@@ -7,6 +7,7 @@ import (
 	"github.com/jackc/pgx/v5/pgproto3"
 
 	"cleave/internal/pg/wire"
+	"cleave/internal/router/txn"
 	"cleave/internal/store"
 	"cleave/internal/store/pool"
 )
@@ -14,9 +15,9 @@ import (
 // Description is a store's answer to Describe. It is a wire.Sink.
 type Description struct {
 	Params []byte
-	Rows   []byte // nil if the statement returns none
-	Schema uint64 // the schema that it is true of
-	Path   string // and the search_path
+	Rows   []byte         // nil if the statement returns none
+	Schema txn.SchemaMark // the schema that it is true of
+	Path   string         // and the search_path
 }
 
 // Message keeps the parameters' and the rows' descriptions.

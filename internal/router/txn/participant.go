@@ -113,10 +113,7 @@ func (tx *Tx) Connect(p *Participant) error {
 	if g.Primary != p.conn.Primary {
 		p.conn.Close()
 	}
-	if schema := tx.SchemaStamp(); p.conn.Schema != schema {
-		p.conn.ForgetPrepared()
-		p.conn.Schema = schema
-	}
+	tx.KnownSchema().Impose(p.conn)
 	return cmp.Or(p.conn.Lost(), tx.translate(p.conn, p.Store))
 }
 
@@ -345,10 +342,7 @@ func (tx *Tx) Outside(at *store.Store, login auth.Login, settings *pool.Settings
 			return err
 		}
 		defer conn.Release()
-		if schema := tx.SchemaStamp(); conn.Schema != schema {
-			conn.ForgetPrepared()
-			conn.Schema = schema
-		}
+		tx.KnownSchema().Impose(conn)
 		if err := tx.translate(conn, at); err != nil {
 			return err
 		}

@@ -16,11 +16,43 @@ import (
 	"cleave/internal/sql/catalog"
 	"cleave/internal/sql/dialect"
 	"cleave/internal/store"
+	"cleave/internal/store/pool"
 )
 
 // SchemaStamp differs after every schema change that the process knows of.
 func (tx *Tx) SchemaStamp() uint64 {
 	return uint64(tx.View.Catalog.Schema) + tx.cluster.schemaChanges.Load()
+}
+
+// SchemaMark names what a process knows of the schema at one moment.
+type SchemaMark struct {
+	Stamp    uint64 // see SchemaStamp
+	schema   int64
+	unlisted uint64
+}
+
+// KnownSchema is that knowledge.
+type KnownSchema struct {
+	SchemaMark
+	catalog *catalog.Catalog
+}
+
+// KnownSchema returns the transaction's.
+func (tx *Tx) KnownSchema() KnownSchema {
+	return KnownSchema{SchemaMark{tx.SchemaStamp(), tx.View.Catalog.Schema, tx.cluster.unlisted.Load()}, tx.View.Catalog}
+}
+
+// Keeps says whether a statement has the same parameters and results as at an earlier moment.
+func (k KnownSchema) Keeps(then SchemaMark, sql string) bool {
+	return then.unlisted == k.unlisted && (then.schema == k.schema || !k.catalog.Outdates(then.schema, sql))
+}
+
+// Impose has a connection forget the statements that it may have prepared with other types.
+func (k KnownSchema) Impose(conn *pool.Conn) {
+	if conn.Unlisted < k.unlisted || conn.Schema < k.schema {
+		conn.ForgetPreparedIf(func(sql string) bool { return !k.Keeps(SchemaMark{schema: conn.Schema, unlisted: conn.Unlisted}, sql) })
+	}
+	conn.Schema, conn.Unlisted = k.schema, k.unlisted
 }
 
 const (
@@ -105,8 +137,12 @@ func (tx *Tx) AnnounceSchema() {
 			all.Go(func() error { return at.Announce(ctx) })
 		}
 	}
-	if err := all.Wait(); err != nil {
+	err := all.Wait()
+	if err != nil {
 		slog.Warn("not every router has confirmed a schema change", "error", err)
+	}
+	if err != nil || !tx.cluster.stores.First().Last().State.Watched || tx.cluster.tracker.Latest().Catalog.Schema == tx.View.Catalog.Schema {
+		tx.cluster.unlisted.Add(1)
 	}
 }
 

@@ -9,10 +9,8 @@ import (
 // Release alone.
 func (tx *Tx) OnStandby(at *store.Store, conn *pool.Conn) (*Participant, error) {
 	p := &Participant{Store: at, conn: conn}
-	if p.stamp = conn.Stamp; conn.Schema != tx.SchemaStamp() {
-		conn.ForgetPrepared()
-		conn.Schema = tx.SchemaStamp()
-	}
+	p.stamp = conn.Stamp
+	tx.KnownSchema().Impose(conn)
 	if err := tx.translate(conn, at); err != nil {
 		return p, err
 	}

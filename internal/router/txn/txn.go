@@ -43,6 +43,7 @@ type Cluster struct {
 	token     func() string
 
 	schemaChanges atomic.Uint64 // made through this process, which its catalog may not show yet
+	unlisted      atomic.Uint64 // those of them that it may not show even when their clients are answered
 	registered    sync.Map      // id -> *Tx
 }
 

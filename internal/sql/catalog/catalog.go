@@ -32,6 +32,9 @@ type Catalog struct {
 	source    *dump // as it was before linking
 	standIns  map[int]*ForeignKey
 	recalled  recalled
+
+	alterations     []alteration // that have led to this Schema, oldest first
+	sortedFunctions func() []*Function
 }
 
 type qualified struct{ schema, name string }
@@ -275,7 +278,9 @@ func (c *Catalog) Functions(path []string, schema, name string) []*Function {
 func (c *Catalog) FunctionsNamed(name string) []*Function { return c.functions[name] }
 
 // AllFunctions returns every function, by schema and name.
-func (c *Catalog) AllFunctions() []*Function {
+func (c *Catalog) AllFunctions() []*Function { return slices.Clone(c.sortedFunctions()) }
+
+func (c *Catalog) sortFunctions() []*Function {
 	all := slices.Concat(slices.Collect(maps.Values(c.functions))...)
 	slices.SortFunc(all, func(a, b *Function) int {
 		return cmp.Or(cmp.Compare(a.Schema, b.Schema), cmp.Compare(a.Name, b.Name), cmp.Compare(a.OID, b.OID))

@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"slices"
 	"strings"
+	"sync"
 
 	"github.com/jackc/pgx/v5"
 )
@@ -69,6 +70,8 @@ func Decode(text []byte, earlier *Catalog) (*Catalog, error) {
 	l.linkTriggers()
 	l.linkRules()
 	l.linkDrift()
+	c.followAlterations(earlier)
+	c.sortedFunctions = sync.OnceValue(c.sortFunctions)
 	return c, nil
 }
 
@@ -79,6 +82,10 @@ type dump struct {
 		Groups            map[int]string
 		Members, StandIns map[uint32]int
 		Drift             []Drift
+		Altered           struct {
+			Version int64
+			Tables  map[uint32]string
+		}
 	}
 	Pieces []piece
 	Stamps []int64

@@ -51,9 +51,10 @@ func (c Claim) isAside() bool { return c == Aside || c == warming }
 // Conn is a lent connection.
 type Conn struct {
 	*wire.Conn
-	Primary *store.Primary
-	Stamp   uint64 // the router's mark for the epochs that it has set there; 0 for none
-	Schema  uint64 // the router's mark for the schema that its statements were prepared under
+	Primary  *store.Primary
+	Stamp    uint64 // the router's mark for the epochs that it has set there; 0 for none
+	Schema   int64  // of the catalog that its statements were prepared under
+	Unlisted uint64 // the router's count, by then, of the schema changes that its catalog may lack
 
 	Defaults *Defaults
 	// CachedSince is when it last forgot its sequences, if it may hold values that one with a CACHE has given it.

@@ -235,6 +235,7 @@ BEGIN
     RETURN json_build_object(
         'Version', (SELECT version FROM cleave.catalog),
         'Schema', (SELECT version - regroupings FROM cleave.catalog),
+        'Altered', (SELECT altered FROM cleave.catalog),
         'Drift', (SELECT json_agg(d) FROM cleave.drifts, jsonb_array_elements(drift) d),
         'Groups', (SELECT json_object_agg(id, name) FROM cleave.groups),
         'Members', (SELECT json_object_agg(relation::oid, group_id) FROM cleave.members),
