@@ -6,5 +6,6 @@
   an id asked for by `SELECT nextval`, and any change after the insert had run or its batch had begun.
 - **Fix:** The store notes the change in the DDL's own transaction, and the router notes `TRUNCATE ... RESTART IDENTITY`. Whatever commits the order first locks its sequences, and then reads the notes.
   `ALTER SEQUENCE` through a router also waits 1.3 s for the open orders, as `ALTER TABLE` does.
+- **A fault of the fix,** found by an outside test, run by a model: the note drew its number in the client's backend, and `lastval()` then gave that. It now sets the sequence under a lock.
 - **Cost:** A lock for each sequence in each batch. An order that asked for an id in a rush, and defers nothing in that store, takes a round trip and a vote there.
 - **Test:** `test/finds/hot/alter-sequence-passes-an-open-order.py`.

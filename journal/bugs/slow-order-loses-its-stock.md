@@ -7,7 +7,5 @@
   waits for the earlier stakes, for as long as they are [renewed](../renewals.md), and is then rehearsed again.
 - **Not built:** A ticket in place of a stake would make every holder wait, and the order then wait behind that holder. News by row would grow without bound in a table of single seats.
 - **Cost:** For 10 s after a row was last found low, each update of its table sends the queue two more messages, for which it does not wait. The first to take the last of a row waits 350 ms for the news to spread.
-- **Still open:** A stake has no amount, so small orders can leave too little for a large one (`test/finds/hot/large-order-loses-its-stock-to-small-ones.py`).
-  An update that is not rehearsed waits for no stake (`last-buyer-passes-an-open-order.py`). It cannot tell that the row is low, so every holder and restock would have to wait 350 ms and then for the slowest order. That was not tried.
-  And one order that takes all of a large stock still fails those that came while it waited.
+- **Later:** [Small orders and updates that were not rehearsed](large-order-loses-its-stock.md) waited for no stake. One order that takes all of a large stock still fails those that came while it waited.
 - **Test:** `test/finds/hot/slow-order-loses-its-stock.py` and `slow-order-outlasts-a-sell-out.py`.

@@ -10,6 +10,7 @@ CREATE TABLE cleave.disturbances (
 );
 
 CREATE FUNCTION cleave.disturb(names bytea[]) RETURNS void LANGUAGE sql SET search_path = pg_catalog, pg_temp AS $$
+    SELECT pg_advisory_xact_lock_shared(1668050477, 0); -- see cleave.note_altered_sequences
     DELETE FROM cleave.disturbances WHERE name IN (
         SELECT name FROM cleave.disturbances WHERE made < now() - interval '1 day' FOR UPDATE SKIP LOCKED);
     INSERT INTO cleave.disturbances SELECT name, nextval('cleave.disturbance') FROM (SELECT DISTINCT unnest(names) ORDER BY 1) n (name)
@@ -17,12 +18,26 @@ CREATE FUNCTION cleave.disturb(names bytea[]) RETURNS void LANGUAGE sql SET sear
 $$;
 
 -- Follows DDL, from any client and in its transaction. Nothing else writes these names, so no note from outside waits for that.
-CREATE FUNCTION cleave.note_altered_sequences() RETURNS void LANGUAGE sql SET search_path = pg_catalog, pg_temp SET quote_all_identifiers = off AS $$
-    INSERT INTO cleave.disturbances SELECT convert_to(format('altered %s.%I', relnamespace::regnamespace, relname), 'UTF8'), nextval('cleave.disturbance')
-    FROM pg_class WHERE relkind = 'S' AND relpersistence <> 't' AND oid = ANY (ARRAY(
-        SELECT relation FROM pg_locks WHERE pid = pg_backend_pid() AND mode IN ('ShareRowExclusiveLock', 'AccessExclusiveLock')))
-    ON CONFLICT (name) DO UPDATE SET number = excluded.number, made = excluded.made;
-$$;
+-- A draw would become the client's lastval, so it sets the sequence instead, while nobody draws.
+CREATE FUNCTION cleave.note_altered_sequences() RETURNS void LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp SET quote_all_identifiers = off AS $$
+DECLARE
+    names bytea[] := ARRAY(SELECT convert_to(format('altered %s.%I', relnamespace::regnamespace, relname), 'UTF8')
+        FROM pg_class WHERE relkind = 'S' AND relpersistence <> 't' AND oid = ANY (ARRAY(
+            SELECT relation FROM pg_locks WHERE pid = pg_backend_pid() AND mode IN ('ShareRowExclusiveLock', 'AccessExclusiveLock'))));
+    fresh bigint;
+BEGIN
+    IF names = '{}' THEN
+        RETURN;
+    END IF;
+    BEGIN
+        PERFORM pg_advisory_xact_lock(1668050477, 0);
+        fresh := setval('cleave.disturbance', cleave.last_disturbance() + 1);
+        RAISE no_data_found; -- which releases the lock
+    EXCEPTION WHEN no_data_found THEN
+        NULL;
+    END;
+    INSERT INTO cleave.disturbances SELECT unnest(names), fresh ON CONFLICT (name) DO UPDATE SET number = excluded.number, made = excluded.made;
+END $$;
 REVOKE ALL ON FUNCTION cleave.disturb, cleave.note_altered_sequences FROM PUBLIC;
 
 -- The tables that this transaction has shut to writers.

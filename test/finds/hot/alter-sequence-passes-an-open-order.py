@@ -48,5 +48,8 @@ with cluster("shared,s1", nodes=1) as c:
         if (got := order(*steps, restart)) == (True, "COMMIT"):
             wrong.append((name, restart))
         print(name, restart, got, flush=True)
+    clerk(f"DO $$ BEGIN PERFORM setval('orders_id_seq', 499), nextval('orders_id_seq'); {RESTART}; INSERT INTO orders VALUES (-lastval()); END $$").result()
+    if clerk("SELECT id FROM orders WHERE id < 0").result() != [(-500,)]:
+        wrong.append("the note of a restart has become lastval")
     assert deferred(c), "nothing was deferred"
     verdict(not wrong, f"these were passed and committed: {wrong}")

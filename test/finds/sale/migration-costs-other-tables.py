@@ -1,6 +1,7 @@
 #!/usr/bin/python3
 """After ALTER TABLE, statements on other tables stay prepared in the stores, and a checkout with keys and a trigger does not wait for the new catalog.
 Statements on the altered table get its new types."""
+import re
 from concurrent.futures import ThreadPoolExecutor, wait
 
 from sale import answer, cluster, connect, open_box_office, verdict
@@ -25,16 +26,24 @@ def goes_on(column: str) -> bool:
     return early
 
 
-def parses(beside: str = "LOCK altered") -> int:
-    with migration.transaction():
-        migration.execute(beside)  # keeps the client off the connection that runs the DDL, which forgets everything
-        for _ in range(20):
-            client.execute(READ, [0])
-    return sum(" parse " in line and "AS dearest" in line for log in (c.dir / "logs").glob("shared-*") for line in log.read_text().splitlines())
+def read() -> set[tuple[str, str]]:
+    """Returns the backends that have run the query meanwhile, each with its name for that."""
+    def logged() -> list:
+        return re.findall(r"\[(\d+)\].* bind (cleave\S+): .*AS dearest", (c.dir / "logs/shared-1.log").read_text())
+    earlier = len(logged())
+    while len(logged()) < earlier + 20:
+        client.execute(READ, [0], prepare=True)
+    return set(logged()[earlier + 10:])
 
 
 def stays_prepared(column: str) -> bool:
-    return 0 < parses(f"ALTER TABLE altered ADD {column} int") == parses()
+    with migration.transaction():  # which keeps the client off the connection that runs the DDL
+        migration.execute(f"ALTER TABLE altered ADD {column} int")
+        before = read()
+    after = read()
+    with migration.transaction():  # and this off the one that the pool prefers
+        migration.execute("LOCK altered")
+        return bool(before & (after | read()))
 
 
 with cluster("shared", nodes=1, routers=1) as c, ThreadPoolExecutor() as threads:
