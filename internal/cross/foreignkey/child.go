@@ -113,11 +113,7 @@ func (e *Enforcer) missingNow(ctx context.Context, key *catalog.ForeignKey, toke
 	if err != nil || len(d.keys) == 0 || d.settled {
 		return d.where(false), err
 	}
-	owner, err := e.tx.Owner(ctx, key.Parent)
-	if err != nil {
-		return nil, err
-	}
-	if err := e.tx.Barrier(ctx, owner, key.Parent); err != nil {
+	if err := e.passBarrier(ctx, key.Parent); err != nil {
 		return nil, err
 	}
 	d, err = probe(ctx, key, append(d.where(false), d.where(true)...))

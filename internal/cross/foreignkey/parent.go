@@ -172,7 +172,7 @@ func (e *Enforcer) act(ctx context.Context, r *removal) error {
 func (e *Enforcer) setDefault(ctx context.Context, r *removal) error {
 	suspects := r.old
 	if len(r.old) > 1 {
-		first, err := e.exec(ctx, r.Key.Child, Lock, e.call(r.Key, "exclude", r.old), e.call(r.Key, "referenced", r.old))
+		first, err := e.firstReferenced(ctx, r.Key, r.old)
 		if err != nil {
 			return err
 		}
@@ -195,8 +195,30 @@ func (e *Enforcer) checkParents(ctx context.Context, key *catalog.ForeignKey, re
 	return e.refuseIfReferenced(ctx, key, relation, firstColumn(gone), catalog.NoAction)
 }
 
+// firstReferenced shuts out new children of these parents, and returns a row with the first that has one.
+// A commit that gives a child to another parent holds no lock that this waits for, so a child counts only after a barrier.
+func (e *Enforcer) firstReferenced(ctx context.Context, key *catalog.ForeignKey, tokens []string) ([][][]byte, error) {
+	referenced := e.call(key, "referenced", tokens)
+	rows, err := e.exec(ctx, key.Child, Lock, e.call(key, "exclude", tokens), referenced)
+	if err != nil || len(rows) == 0 {
+		return nil, err
+	}
+	if err := e.passBarrier(ctx, key.Child); err != nil {
+		return nil, err
+	}
+	return e.exec(ctx, key.Child, Lock, referenced)
+}
+
+func (e *Enforcer) passBarrier(ctx context.Context, table *catalog.Relation) error {
+	owner, err := e.tx.Owner(ctx, table)
+	if err != nil {
+		return err
+	}
+	return e.tx.Barrier(ctx, owner, table)
+}
+
 func (e *Enforcer) refuseIfReferenced(ctx context.Context, key *catalog.ForeignKey, relation string, tokens []string, action catalog.Action) error {
-	rows, err := e.exec(ctx, key.Child, Lock, e.call(key, "exclude", tokens), e.call(key, "referenced", tokens))
+	rows, err := e.firstReferenced(ctx, key, tokens)
 	if err != nil {
 		return err
 	}

@@ -41,8 +41,7 @@ func (e *Enforcer) Validate(ctx context.Context, c *SchemaChange) error {
 		if k.Made && (k.Validated || c.wanted > 0) || slices.Contains(c.recheck, k.ID) {
 			key := k.foreignKey()
 			err := e.eachInUse(ctx, key, func(tokens []string) error {
-				_, err := e.checkChildren(ctx, key, slices.DeleteFunc(tokens, func(token string) bool { return c.orphans[parent{k.ID, token}] }))
-				return err
+				return e.checkStored(ctx, key, slices.DeleteFunc(tokens, func(token string) bool { return c.orphans[parent{k.ID, token}] }))
 			})
 			if err != nil {
 				return err
@@ -50,6 +49,19 @@ func (e *Enforcer) Validate(ctx context.Context, c *SchemaChange) error {
 		}
 	}
 	return nil
+}
+
+// checkStored is checkChildren without the keys' locks. A parent may have gone in a commit that the child's store has yet to show.
+func (e *Enforcer) checkStored(ctx context.Context, key *catalog.ForeignKey, tokens []string) error {
+	missing, err := e.missingParents(ctx, key, tokens)
+	if err != nil || len(missing) == 0 {
+		return err
+	}
+	if err := e.passBarrier(ctx, key.Child); err != nil {
+		return err
+	}
+	_, err = e.checkChildren(ctx, key, missing)
+	return err
 }
 
 // foreignKey returns as much of the key as a check of its children needs. The router's catalog may not have it yet.

@@ -101,6 +101,23 @@ BEGIN
     EXECUTE cleave.key_action_call(token, stand_in) USING old_keys, new_keys;
 END $$;
 
+-- PostgreSQL fails an action if rules leave no command of its kind. A rule's event and its commands have the same numbers.
+CREATE FUNCTION cleave.require_action_kept(key oid, deletes boolean) RETURNS void
+LANGUAGE plpgsql STABLE SET search_path = pg_catalog, pg_temp SET plan_cache_mode = force_generic_plan AS $$
+DECLARE
+    command text := CASE WHEN deletes THEN '4' ELSE '2' END;
+    k       pg_constraint;
+BEGIN
+    SELECT * INTO k FROM pg_constraint WHERE oid = key;
+    IF (SELECT bool_or(ev_qual::text = '<>') AND NOT bool_or(ev_action::text ~ format('(^[(]|[}] )[{]QUERY :commandType %s ', command))
+        FROM pg_rewrite WHERE ev_class = k.conrelid AND ev_type::text = command AND is_instead AND ev_enabled IN ('O', 'A'))
+    THEN
+        RAISE internal_error USING HINT = 'This is most likely due to a rule having rewritten the query.',
+            MESSAGE = format('referential integrity query on "%s" from constraint "%s" on "%s" gave unexpected result',
+                (SELECT relname FROM pg_class WHERE oid = k.confrelid), k.conname, (SELECT relname FROM pg_class WHERE oid = k.conrelid));
+    END IF;
+END $$;
+
 -- PostgreSQL runs an action as the child's owner, but before version 18 it runs the AFTER triggers that this fires as
 -- whoever removed the parent. One statement has one role, so where there are such triggers the whole action runs as the
 -- caller, if nothing else can tell.
@@ -124,10 +141,11 @@ BEGIN
     SELECT c.*, r.relowner, r.relrowsecurity INTO k FROM cleave.stand_ins s
         JOIN pg_constraint c ON (c.conrelid, c.conname) = (s.child, s.name) JOIN pg_class r ON r.oid = s.child
     WHERE s.id = stand_in;
-    IF NOT FOUND OR current_setting('server_version_num')::int >= 180000 OR remover = pg_get_userbyid(k.relowner) THEN
+    deletes := deleted AND k.confdeltype = 'c';
+    PERFORM cleave.require_action_kept(k.oid, deletes);
+    IF k.oid IS NULL OR current_setting('server_version_num')::int >= 180000 OR remover = pg_get_userbyid(k.relowner) THEN
         RETURN false;
     END IF;
-    deletes := deleted AND k.confdeltype = 'c';
     WITH RECURSIVE reached (relation, deletes, own) AS (
         SELECT conrelid, deletes, true FROM pg_constraint WHERE oid IN (SELECT cleave.key_constraints(k.oid))
         UNION

@@ -377,16 +377,17 @@ BEGIN
     END;
 END $body$;
 
--- Returns the first of the parents' keys that has a child. At REPEATABLE READ, a child that has gone since the snapshot does not
--- count, as in PostgreSQL. If it has only changed, the next function finds it.
+-- Returns the first of the parents' keys that has a child. Above READ COMMITTED, a child that has gone or changed since the snapshot
+-- does not count, as in PostgreSQL. If it still has the key, the next function finds it.
 CREATE FUNCTION cleave.key_{id}_referenced(text, text[]) RETURNS SETOF text
 LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp SET row_security = off AS $body$
 #variable_conflict use_variable
 DECLARE
-    cleave_seen record;
+    cleave_seen   record;
+    cleave_reason text;
 BEGIN{child_guard}
     PERFORM cleave.require_token($1);
-    IF current_setting('transaction_isolation') <> 'repeatable read' THEN
+    IF current_setting('transaction_isolation') NOT IN ('repeatable read', 'serializable') THEN
         RETURN QUERY SELECT k.key FROM cleave.key_{id}_parents($2) k
         WHERE EXISTS (SELECT FROM {child_rows} c WHERE {child_matches} FOR KEY SHARE) LIMIT 1;
         RETURN;
@@ -394,11 +395,16 @@ BEGIN{child_guard}
     FOR cleave_seen IN SELECT k.key, c.* FROM cleave.key_{id}_parents($2) k,
         LATERAL (SELECT c.tableoid AS part, c.ctid AS place FROM {child_rows} c WHERE {child_matches} OFFSET 0) c
     LOOP
-        BEGIN
+        BEGIN -- the first lock fails after any update, and the second waits for whom PostgreSQL would
+            PERFORM FROM {child_rows} c WHERE c.tableoid = cleave_seen.part AND c.ctid = cleave_seen.place FOR SHARE SKIP LOCKED;
             PERFORM FROM {child_rows} c WHERE c.tableoid = cleave_seen.part AND c.ctid = cleave_seen.place FOR KEY SHARE;
             RETURN NEXT cleave_seen.key;
             RETURN;
         EXCEPTION WHEN serialization_failure THEN
+            GET STACKED DIAGNOSTICS cleave_reason = PG_EXCEPTION_DETAIL;
+            IF cleave_reason <> '' THEN -- only a conflict between SERIALIZABLE transactions has one
+                RAISE;
+            END IF;
         END;
     END LOOP;
 END $body$;
@@ -406,13 +412,31 @@ END $body$;
 -- Runs on a fresh snapshot, for a REPEATABLE READ transaction ($3) that sees no child of these parents. A row that is
 -- here all the same is one that it has removed, or one that is too new for its snapshot, whose xmin is $4. Returns a
 -- row that is not certainly the former, and whether it is certainly the latter.
+--
+-- Its id in xmax does not prove the former, since a new version inherits FOR KEY SHARE from the old. But that lock lets FOR SHARE pass.
 CREATE FUNCTION cleave.key_{id}_unseen(text, text[], xid, xid) RETURNS TABLE (key text, certain boolean)
 LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp SET row_security = off SET lock_timeout = '1s' AS $body$
+#variable_conflict use_variable
+DECLARE
+    cleave_young record;
 BEGIN{child_guard}
     PERFORM cleave.require_token($1);
-    RETURN QUERY SELECT k.key, c.xmax = '0' FROM cleave.key_{id}_parents($2) k JOIN {child_rows} c ON {child_matches}
-    WHERE age(c.xmin) BETWEEN age(pg_snapshot_xmax(pg_current_snapshot())::xid) AND age($4) -- a frozen row's can seem later still
-        AND (c.xmax = $3 AND mxid_age(c.xmax) <= 0) IS NOT TRUE LIMIT 1;
+    FOR cleave_young IN SELECT k.key, c.tableoid AS part, c.ctid AS place, c.xmax = '0' AS free
+        FROM cleave.key_{id}_parents($2) k JOIN {child_rows} c ON {child_matches}
+        WHERE age(c.xmin) BETWEEN age(pg_snapshot_xmax(pg_current_snapshot())::xid) AND age($4) -- a frozen row's can seem later still
+    LOOP
+        key := cleave_young.key;
+        certain := cleave_young.free;
+        IF NOT certain THEN
+            certain := EXISTS (SELECT FROM {child_rows} c WHERE c.tableoid = cleave_young.part AND c.ctid = cleave_young.place FOR SHARE SKIP LOCKED);
+        END IF;
+        IF certain OR NOT EXISTS (SELECT FROM {child_rows} c -- anyone else who was in the way has left a trace by now
+            WHERE c.tableoid = cleave_young.part AND c.ctid = cleave_young.place AND c.xmax = $3 AND mxid_age(c.xmax) <= 0)
+        THEN
+            RETURN NEXT;
+            RETURN;
+        END IF;
+    END LOOP;
 END $body$;
 
 -- Runs as the child's owner under the session's search_path. See cleave.act_on_children. The body checks that
