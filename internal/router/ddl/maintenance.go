@@ -6,7 +6,11 @@ import (
 	"slices"
 	"strings"
 
+	pg "github.com/pganalyze/pg_query_go/v6"
+
+	"cleave/internal/pg/wire"
 	"cleave/internal/router/state"
+	"cleave/internal/sql/analyze"
 	"cleave/internal/store"
 	"cleave/internal/store/indexstep"
 )
@@ -21,6 +25,9 @@ func (d *Runner) Maintain(r *state.Request) (string, error) {
 		d.Tx.SurveyOwners()
 		if rebuilds { // the first store goes last, or it could show an index as valid that its owner cannot build
 			return d.maintainIn(slices.Concat(d.Tx.View.Owners[1:], d.Tx.View.Owners[:1]), r)
+		}
+		if tree, err := r.Tree(); err == nil && !r.Alone && tree.GetVacuumStmt() != nil && !tree.GetVacuumStmt().IsVacuumcmd && tree.GetVacuumStmt().Rels == nil {
+			return d.analyzeAll(r, tree)
 		}
 		return d.maintainIn(d.Tx.View.Owners, r)
 	}
@@ -38,6 +45,26 @@ func (d *Runner) Maintain(r *state.Request) (string, error) {
 		}
 	}
 	return d.maintainIn(homes, r)
+}
+
+// analyzeAll runs an ANALYZE of no named table inside a transaction. Its locks last until the commit, so it must leave out cleave's own tables.
+func (d *Runner) analyzeAll(r *state.Request, tree *pg.Node) (string, error) {
+	command, err := analyze.Print(tree)
+	if err != nil {
+		return "", err
+	}
+	defer func(was wire.Query) { r.Query = was }(r.Query)
+	for _, at := range d.Tx.View.Owners {
+		tables, err := d.Tx.Exec(d.Tx.Participant(at), wire.Query{SQL: `SELECT cleave.analyzable()`})
+		if err != nil {
+			return "", err
+		}
+		r.Query = wire.Query{SQL: command + " " + string(tables[0].Rows[0][0]), Once: true}
+		if _, err := d.runOnEach([]*store.Store{at}, r); err != nil {
+			return "", err
+		}
+	}
+	return "ANALYZE", nil
 }
 
 var buildsIndexes = regexp.MustCompile(`(?is)^(reindex|cluster|vacuum\b.*\bfull)\b`)

@@ -65,6 +65,9 @@ func (x *Executor) runLateWork() error {
 	if err := x.Keys.CheckKeys(); err != nil {
 		return err
 	}
+	if x.Env.Timeouts.Statement > 0 && (x.hasUnfired() || x.Keys.HasDeferred()) {
+		x.Tx.LiftTimeout()
+	}
 	var violation *pgconn.PgError
 	if x.hasUnfired() && x.Keys.HasDeferred() {
 		var err error

@@ -34,6 +34,7 @@ type Participant struct {
 	refusal error // of its commit, if it had no vote
 
 	passage     *barrier.Passage // nil if it needs a new barrier
+	missed      bool             // its store was down when the transaction took its snapshots
 	snapshotted bool             // its SERIALIZABLE transaction has taken its snapshot
 	unwatched   bool             // and did so when no table was crossed, which is yet to be confirmed
 	outrun      error            // why that has failed
@@ -155,6 +156,9 @@ func (tx *Tx) borrow(p *Participant) (err error) {
 
 // Open starts a pipeline with all that the participant must run before the transaction's next statement there.
 func (tx *Tx) Open(p *Participant) error {
+	if p.missed {
+		return errMissed(p.Store)
+	}
 	if !p.begun && !p.reserved {
 		p.began = time.Now()
 	}

@@ -1,7 +1,6 @@
 package txn
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"slices"
@@ -14,7 +13,6 @@ import (
 	"cleave/internal/pg/sqlstate"
 	"cleave/internal/pg/wire"
 	"cleave/internal/sql/analyze"
-	"cleave/internal/sql/catalog"
 	"cleave/internal/store"
 )
 
@@ -37,7 +35,7 @@ func (tx *Tx) Isolate(plan *analyze.Plan, alone bool, homes []*store.Store) erro
 	}
 	for _, at := range homes {
 		if len(tx.Frozen.Owners) > 1 && !tx.Participant(at).begun {
-			return sqlstate.Errorf(sqlstate.Retry, "store %s was down when the transaction took its snapshot", at.Name)
+			return errMissed(at)
 		}
 	}
 	return nil
@@ -68,124 +66,43 @@ func (tx *Tx) BeforeSnapshot(p *Participant) error {
 	return nil
 }
 
-func (tx *Tx) beforeSerializable(p *Participant) error {
-	tx.Queried, tx.Frozen = true, cmp.Or(tx.Frozen, tx.View)
-	if err := tx.watchStore(p); err != nil {
-		return err
-	}
-	return tx.PassBarrier(p) // its one snapshot must serve every table
-}
-
-func (tx *Tx) keepToOneStore(plan *analyze.Plan, homes []*store.Store) error {
-	p := tx.Participant(homes[0])
-	usesTables := len(plan.Reads)+len(plan.Writes)+len(plan.Locks) > 0 || plan.Opaque
-	if len(homes) > 1 || usesTables && tx.SerialAt != nil && tx.SerialAt != p.Store {
-		other := tx.SerialAt
-		if len(homes) > 1 {
-			other = homes[1]
-		}
-		return errTwoStores(other, p.Store)
-	}
-	if usesTables {
-		tx.SerialAt = p.Store
-	}
-	read := plan.Reads
-	if plan.Opaque || plan.Unknown {
-		read = tx.View.Catalog.Relations
-	}
-	if p.serialReads == nil {
-		p.serialReads = map[*catalog.Relation]bool{}
-	}
-	for _, rel := range read {
-		if tx.View.Place(rel.Group).Store == p.Store {
-			p.serialReads[rel] = true
-		}
-	}
-	return tx.beforeSerializable(p)
-}
-
-func errTwoStores(one, other *store.Store) error {
-	e := sqlstate.Errorf(sqlstate.Unsupported, "a SERIALIZABLE transaction cannot use both store %s and store %s", one.Name, other.Name)
-	e.Hint = "Keep its tables in one store, or use REPEATABLE READ with row locks."
-	return e
-}
-
-// confirmOneStore asks a SERIALIZABLE transaction's other stores whether it has read tables that no plan showed, as through a
-// temporary view.
-func (tx *Tx) confirmOneStore() error {
-	for _, p := range tx.participants {
-		if tx.SerialAt == nil || p.Store == tx.SerialAt || !p.begun || !p.obscure {
-			continue
-		}
-		results, err := tx.Exec(p, wire.Query{SQL: `SELECT cleave.has_predicate_locks()`})
-		if err != nil {
-			return err
-		} else if string(results[0].Rows[0][0]) == "t" {
-			return errTwoStores(tx.SerialAt, p.Store)
-		}
-	}
-	return nil
-}
-
-// guardReads fails a SERIALIZABLE writer if a group that it has read has flipped, even there and back. The relay's writes
-// meet no predicate lock.
-func (tx *Tx) guardReads(p *Participant) error {
-	latest := tx.cluster.tracker.Latest()
-	if len(p.serialReads) > 0 && tx.Frozen != nil && latest.Catalog.Version != tx.Frozen.Catalog.Version && latest.FlipsSince(tx.Frozen) > 1 {
-		return sqlstate.Errorf(sqlstate.Retry, "could not serialize access: a table may have left its store and its group, and come back, since the transaction read it")
-	}
-	for rel := range p.serialReads {
-		group := latest.Current(rel).Group
-		regrouped := rel.Group != group || tx.Frozen != nil && tx.Frozen.Current(rel).Group != group
-		if regrouped && (tx.Frozen == nil || latest.FlipsSince(tx.Frozen) > 0) { // any of them may have had the table
-			return sqlstate.Errorf(sqlstate.Retry, "could not serialize access: %s has changed groups since the transaction read it", rel)
-		}
-		if group == 0 {
-			continue
-		}
-		if !regrouped && tx.Frozen != nil && tx.Frozen.Place(group).Epoch != tx.View.Place(group).Epoch {
-			return sqlstate.Errorf(sqlstate.Retry, "could not serialize access: group %s has moved since the transaction read it", tx.View.Catalog.Groups[group])
-		}
-		if !slices.Contains(p.unguarded, group) {
-			p.unguarded = append(p.unguarded, group) // the store checks that view
-		}
-	}
-	return nil
-}
-
 // freeze takes a snapshot in every store that is up, on one cut.
-func (tx *Tx) freeze() error {
+func (tx *Tx) freeze() (err error) {
 	tx.cluster.stores.WakeAll()
 	frozen := tx.View
 	if len(frozen.Owners) == 1 {
-		err := tx.PassBarrier(tx.Participant(frozen.Owners[0])) // another store may have decided for it, and owned nothing since
-		if err == nil {
-			tx.Frozen = frozen
-		}
-		return err
+		err = tx.PassBarrier(tx.Participant(frozen.Owners[0])) // another store may have decided for it, and owned nothing since
+	} else {
+		err = tx.snapshotTogether(tx.ctx, frozen.Owners, len(tx.Begun()) == 0)
 	}
+	if err == nil {
+		tx.Frozen = frozen
+	}
+	return err
+}
+
+// snapshotTogether does that in some stores. Restartable says that the transaction has nothing to lose.
+func (tx *Tx) snapshotTogether(ctx context.Context, stores []*store.Store, restartable bool) error {
 	var participants []*Participant
 	var tables []xact.Table
-	for _, at := range frozen.Owners {
-		if p := tx.Participant(at); p.begun || at.Last().Valid() {
-			if err := tx.Connect(p); err != nil {
-				return err
-			}
-			participants, tables = append(participants, p), append(tables, xact.Table{Store: at, Name: store.AllTables})
+	for _, at := range stores {
+		if tx.misses(at) {
+			continue
 		}
+		p := tx.Participant(at)
+		if err := tx.Connect(p); err != nil {
+			return err
+		}
+		participants, tables = append(participants, p), append(tables, xact.Table{Store: at, Name: store.AllTables})
 	}
-	if len(participants) == 1 { // the other owners are down, and a cut would wait for those that are its deciders
-		err := tx.PassBarrier(participants[0])
-		if err == nil {
-			err = tx.snapshot(participants)
+	if len(participants) == 1 { // the others are down, and a cut would wait for those that are its deciders
+		if err := tx.PassBarrier(participants[0]); err != nil {
+			return err
 		}
-		if err == nil {
-			tx.Frozen = frozen
-		}
-		return err
+		return tx.snapshot(participants)
 	}
-	restartable, taken := len(tx.Begun()) == 0, false
-	err := tx.cluster.cutter.Do(tx.ctx, tables, func(context.Context) error {
+	taken := false
+	return tx.cluster.cutter.Do(ctx, tables, func(context.Context) error {
 		if taken && !restartable {
 			return ErrMomentGone
 		}
@@ -194,10 +111,17 @@ func (tx *Tx) freeze() error {
 		}
 		return tx.snapshot(participants)
 	})
-	if err == nil {
-		tx.Frozen = frozen
-	}
-	return err
+}
+
+// misses says whether a store is down. It is then closed to the transaction, since a later snapshot would show another moment.
+func (tx *Tx) misses(at *store.Store) bool {
+	p := tx.Participant(at)
+	p.missed = !p.begun && !at.Last().Valid()
+	return p.missed
+}
+
+func errMissed(at *store.Store) error {
+	return sqlstate.Errorf(sqlstate.Retry, "store %s was down or busy when the transaction took its snapshot", at.Name)
 }
 
 // Cut calls snapshot at a moment when the tables show every cross-store transaction whole or not at all.
