@@ -50,12 +50,16 @@ func (a *across) ParamTypes(_ context.Context, at int, q wire.Query) ([]uint32, 
 }
 
 func (a *across) origins(_ context.Context, at int, q wire.Query) ([]wire.Origin, error) {
-	if first := a.x.Stores.First().Index; a.x.Tx.ChangedSchema && a.participants[first] != nil {
-		at = first // no other store's OIDs for what the transaction has made can be translated yet
-	}
 	q.Once = true
 	var d state.Description
-	if _, err := a.consult(at, func(conn *pool.Conn) { conn.QueueDescribe(&q) }, &d); err != nil {
+	var err error
+	describe := func(conn *pool.Conn) { conn.QueueDescribe(&q) }
+	if tx, first := &a.x.Tx, a.x.Stores.First(); tx.ChangedSchema && tx.BegunAt(first) { // no other store's OIDs for what it has made can be translated yet
+		_, err = tx.Consult([]*txn.Participant{tx.Participant(first)}, describe, &d)
+	} else {
+		_, err = a.consult(at, describe, &d)
+	}
+	if err != nil {
 		return nil, err
 	}
 	var origins []wire.Origin
