@@ -42,11 +42,24 @@ func (x *Executor) bookmarkRead(r *state.Request, homes []*store.Store, givesWay
 // stuckGroups returns those to whose flips a statement that has just been routed can give way.
 func (x *Executor) stuckGroups(r *state.Request, homes []*store.Store, entered int) []int {
 	groups := x.Tx.StuckGroups(entered)
-	if groups == nil || r.Alone || r.OwnTime || len(homes) > 1 || x.Pinned[homes[0]] != nil ||
+	if groups == nil || r.Alone || r.OwnTime || r.State.CatchesCancel || len(homes) > 1 || x.Pinned[homes[0]] != nil ||
 		!x.Repeatable(r) && (!x.onlyAnswers(r) || !strategy.Transparent(r.Plan) || len(r.Sequences) > 0) {
 		return nil
 	}
 	return groups
+}
+
+func (x *Executor) runGivingWay(stuck []int, homes []*store.Store, r *state.Request) (tag string, err error) {
+	if stuck == nil {
+		return x.runIn(homes, r)
+	}
+	err = x.Tx.GivingWay(stuck, func(maySend func() (bool, error)) error {
+		return x.Out.Provided(maySend, func() (stands bool, err error) {
+			tag, err = x.runIn(homes, r)
+			return true, err
+		})
+	})
+	return tag, err
 }
 
 // Repeatable says whether a rollback to a savepoint takes back all that a statement has done, but for gaps in sequences.

@@ -42,12 +42,7 @@ func (x *Executor) Try(r *state.Request) (string, error) {
 	stuck := x.stuckGroups(r, homes, entered)
 	untouched, marked := x.Untouched(homes), x.bookmarkRead(r, homes, stuck != nil)
 	tag, err := x.Confirming(x.runsOf(r, homes), func() (string, error) {
-		return x.excludingChildren(homes, r, func() (string, error) {
-			if stuck != nil {
-				return x.Tx.GivingWay(stuck, func() (string, error) { return x.runIn(homes, r) })
-			}
-			return x.runIn(homes, r)
-		})
+		return x.excludingChildren(homes, r, func() (string, error) { return x.runGivingWay(stuck, homes, r) })
 	})
 	marked = x.remaining(marked)
 	if _, again := errors.AsType[*AgainError](err); again {

@@ -3,6 +3,7 @@ package txn
 import (
 	"context"
 	"slices"
+	"sync"
 
 	"cleave/internal/base/sleep"
 	"cleave/internal/base/timing"
@@ -25,28 +26,31 @@ func (tx *Tx) StuckGroups(since int) (groups []int) {
 	return groups
 }
 
-// GivingWay runs a statement, and cancels it if it waits for a lock while one of the groups is held.
-func (tx *Tx) GivingWay(groups []int, run func() (string, error)) (string, error) {
+// GivingWay runs a statement, and cancels it if it waits for a lock while one of the groups is held. The statement asks maySend
+// before any of its answer goes out, and is not cancelled once that has said yes.
+func (tx *Tx) GivingWay(groups []int, run func(maySend func() (bool, error)) error) error {
 	running, end := context.WithCancel(tx.ctx)
 	isHeld := func(group int) bool { return !tx.cluster.tracker.Latest().Place(group).Open }
+	var settled sync.Once // by the cancel or by the answer, whichever is first
 	cancelled := false
 	go func() {
 		for sleep.For(running, timing.RescueEvery) {
 			tx.mu.Lock()
-			if running.Err() == nil && !cancelled && slices.ContainsFunc(groups, isHeld) && len(tx.running) == 1 && len(tx.shielded) == 0 &&
+			if running.Err() == nil && slices.ContainsFunc(groups, isHeld) && len(tx.running) == 1 && len(tx.shielded) == 0 &&
 				backendIs(tx.running[0], `wait_event_type = 'Lock'`) {
-				cancelled = true
-				tx.cancelRunning()
+				settled.Do(func() { cancelled = true; tx.cancelRunning() })
+				end()
 			}
 			tx.mu.Unlock()
 		}
 	}()
-	tag, err := run()
-	end()
-	tx.mu.Lock()
-	defer tx.mu.Unlock()
-	if cancelled && sqlstate.Of(err) == sqlstate.Canceled && tx.Interruption() == nil {
-		return "", ErrGaveWay
+	stays := func() bool {
+		settled.Do(end)
+		return !cancelled
 	}
-	return tag, err
+	err := run(func() (bool, error) { return stays(), nil })
+	if !stays() && sqlstate.Of(err) == sqlstate.Canceled && tx.Interruption() == nil {
+		return ErrGaveWay
+	}
+	return err
 }

@@ -57,6 +57,7 @@ type State struct {
 	HidesRowLock  bool // its dynamic SQL may lock a row
 	Lastval       bool // it calls lastval, or may do so in dynamic SQL
 	HidesLack     bool // it may catch the error that currval or lastval raises for a value that is not defined
+	CatchesCancel bool // one of its functions may
 	Nextval       bool // it calls nextval, other than for an identity column
 	SetsSequences bool // it calls setval
 	WritesInCast  bool // a cast or a domain's check that it may run can write
@@ -160,7 +161,7 @@ func (a *analysis) stateInFunction(f *catalog.Function) {
 	a.stateInDefinition(f)
 	l.Assignments = append(l.Assignments, AssignmentsIn(f.Source)...)
 	l.Stays = l.Stays || keepsState(f)
-	l.HidesLack = l.HidesLack || f.CatchesUndefined()
+	l.HidesLack, l.CatchesCancel = l.HidesLack || f.CatchesUndefined(), l.CatchesCancel || mayCatchCancel(f)
 	l.Handles = l.Handles || anyHandler.MatchString(f.Source)
 	l.Volatile = l.Volatile || f.Volatile
 	a.passesSource = a.passesSource || strings.HasSuffix(f.Result, "pg_settings")
@@ -185,7 +186,13 @@ func (a *analysis) stateInFunction(f *catalog.Function) {
 	}
 }
 
+// mayCatchCancel goes by the handlers of PL/pgSQL, whose OTHERS leaves a cancel out. Another procedural language's can catch anything.
+func mayCatchCancel(f *catalog.Function) bool {
+	return f.Language == "plpgsql" && namesCancel.MatchString(f.Source) || f.Language != "plpgsql" && strings.HasPrefix(f.Language, "pl")
+}
+
 var (
+	namesCancel = regexp.MustCompile(`(?i)query_canceled|operator_intervention|570(00|14)`)
 	opensCursor = regexp.MustCompile(`(?is)\bopen\s+\S+?\s*(\(|;|\b(no\s+scroll|scroll|for)\b)`)
 	usesCursor  = regexp.MustCompile(`(?is)\bfetch\s[^;]*\binto\b|(^|;|\b(begin|then|else|loop))\s*(move|close)\s|\bcurrent\s+of\b`)
 	takesCursor = regexp.MustCompile(`(^|, )(INOUT |IN )?(\S+ )?refcursor`)
