@@ -254,15 +254,16 @@ func (m moment) relations(ctx context.Context) ([]*relation, error) {
 }
 
 // readValue reads a sequence. No snapshot covers one, and a flip uses up the old store's, so the store must have held
-// it from the snapshot until after the read.
+// it from the snapshot until after the read. A hand-over may have done so behind the fence.
 func (r *relation) readValue(ctx context.Context) error {
 	if err := r.owner.conn.QueryRow(ctx, `SELECT format('%s, %L', last_value, is_called) FROM `+r.Name).Scan(&r.value); err != nil {
 		return err
 	}
 	var held bool
 	err := r.owner.grant.Pool.QueryRow(ctx, `
-		SELECT coalesce(state <> 'follower' AND epoch = $2 AND cleave.epoch(group_id) <> 0, $2 = 0)
-		FROM cleave.placements LEFT JOIN cleave.authority USING (group_id) WHERE relation = $1::oid`, r.OID, r.Epoch).Scan(&held)
+		SELECT coalesce(state <> 'follower' AND epoch = $2 AND cleave.epoch(group_id) <> 0
+			AND (cleave.epoch(group_id) = $2 OR split_part($3, ',', 1)::bigint <> CASE WHEN seqincrement > 0 THEN seqmax ELSE seqmin END), $2 = 0)
+		FROM cleave.placements JOIN pg_sequence ON seqrelid = relation LEFT JOIN cleave.authority USING (group_id) WHERE relation = $1::oid`, r.OID, r.Epoch, r.value).Scan(&held)
 	if err == nil && !held {
 		err = errFlipped
 	}

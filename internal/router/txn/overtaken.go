@@ -206,7 +206,7 @@ func (tx *Tx) mayHaveUsed(run *Run, d departure, unguarded bool) bool {
 			(rel.Schema == d.Schema && rel.Name == d.Name || now.Schema == d.Schema && now.Name == d.Name)
 	}
 	if d.Sequence {
-		return d.Handed && run.Plan.SequenceList || slices.ContainsFunc(run.Plan.Sequences, isIt)
+		return run.Plan.SequenceList || slices.ContainsFunc(run.Plan.Sequences, isIt)
 	}
 	return d.Handed && !tx.KeepsSnapshot() && (slices.ContainsFunc(slices.Concat(run.Plan.Rereads, run.Plan.Consults, run.later()), isIt) ||
 		unguarded && run.Direct && !d.WasReading && slices.ContainsFunc(run.Plan.Reads, isIt))

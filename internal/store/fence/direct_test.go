@@ -181,6 +181,7 @@ func TestAProcedureFromBeforeTheFenceDrawsNothingAfterTheHandOver(t *testing.T) 
 	reader := source.app(asRouter)
 	exec(t, procedure, `BEGIN`)
 	exec(t, reader, `BEGIN; TABLE pg_sequences`)
+	exec(t, source.db, `SELECT setval(seqrelid, seqmax - 1000) FROM pg_sequence WHERE seqrelid = 'public.orders_id_seq'::regclass`) // too near its end to do without the lock
 	attempt, _ := source.raise()
 	_, err := fence.HandOver(t.Context(), source.db, 1, attempt)
 	require.Equal(t, sqlstate.LockNotAvailable, sqlstate.Of(err))
@@ -190,6 +191,35 @@ func TestAProcedureFromBeforeTheFenceDrawsNothingAfterTheHandOver(t *testing.T) 
 	require.NoError(t, err)
 	_, err = procedure.Exec(t.Context(), `EXECUTE cached`)
 	require.Error(t, err)
+}
+
+func TestAHandOverUsesUpASequenceThatAnOpenTransactionHasRead(t *testing.T) {
+	source, target := pair(t)
+	const asRouter, draw = `SELECT pg_advisory_lock_shared(1668052594, 1)`, `SELECT nextval('public.orders_id_seq')`
+	procedure := source.app(asRouter, `SELECT pg_advisory_lock_shared(1668050486, 0)`)
+	source.app(asRouter, `BEGIN; TABLE pg_sequences`)
+	for next := 1; next <= 2; next++ { // first uncalled, then called
+		attempt, _ := source.raise()
+		lost, err := source.db.Begin(t.Context())
+		require.NoError(t, err)
+		_, err = fence.HandOver(t.Context(), lost, 1, attempt)
+		require.NoError(t, lost.Rollback(t.Context()))
+		require.NoError(t, err)
+		_, err = fence.Reopen(t.Context(), source.db, 1)
+		require.NoError(t, err)
+		require.EqualValues(t, next, number(t, source.db, draw), "after a hand-over that never committed")
+	}
+	require.Zero(t, number(t, source.db, `SELECT cleave.use_up_from(seq, last, called, bound)::int FROM cleave.recorded_sequences('{"public.orders_id_seq": [1, true]}')`),
+		"someone has drawn since")
+	record, err := fence.Read(t.Context(), source.db, 1)
+	require.NoError(t, err)
+	attempt, _ := source.raise()
+	sequences, err := fence.HandOver(t.Context(), source.db, 1, attempt)
+	require.NoError(t, err)
+	_, err = procedure.Exec(t.Context(), `SELECT cleave_nextval('orders_id_seq')`)
+	require.ErrorContains(t, err, "reached maximum value")
+	require.NoError(t, fence.TakeOver(t.Context(), target.db, 1, record.Epoch, sequences))
+	require.EqualValues(t, 3, number(t, target.app(), draw))
 }
 
 func TestAHandOverWaitsForIDsThatAClientIsSlowToTake(t *testing.T) {

@@ -129,7 +129,7 @@ END $$;
 -- Returns the values of the group's sequences, beyond which this store gives none. A transaction from before the fence may not have heard of
 -- cleave.guard_nextval. If there is one that no router will confirm (a direct client's, or see cleave.stay), they are used up at once, which
 -- costs a file for each. If that would take too long, because they are many or someone has read their values and is still open, the direct
--- transactions are ended. For a router's, the flip backs off.
+-- transactions are ended. A router's are not: see cleave.use_up_as_fenced.
 CREATE FUNCTION cleave.close_sequences(grp int, OUT sequences jsonb) LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp SET lock_timeout = '50ms' AS $$
 DECLARE
     unaware int[] := ARRAY(SELECT pid FROM cleave.direct_clients() client JOIN pg_locks ON pid = client AND locktype = 'virtualxid');
@@ -151,6 +151,10 @@ BEGIN
             PERFORM cleave.hush_capture(false);
         EXCEPTION WHEN lock_not_available THEN
             IF staying THEN
+                IF cleave.use_up_as_fenced(grp) THEN
+                    sequences := a.sequences FROM cleave.authority a WHERE group_id = grp;
+                    RETURN;
+                END IF;
                 RAISE lock_not_available USING MESSAGE = 'an open transaction has read the group''s sequences, which must be closed while a procedure runs';
             END IF;
             at_once := NULL;
@@ -214,6 +218,7 @@ BEGIN
     SELECT * INTO a FROM cleave.authority WHERE group_id = grp FOR UPDATE;
     IF a.state IN ('holding', 'fenced') THEN
         IF a.state = 'fenced' OR cleave.epoch(grp) <> a.epoch THEN
+            PERFORM cleave.resume_sequences(a, false) WHERE a.state = 'fenced' AND pg_sequence_last_value('cleave.last_using_up') >= a.attempt;
             a.epoch := cleave.set_epoch(grp, a.epoch + 1);
         END IF;
         UPDATE cleave.authority SET state = 'owner', epoch = a.epoch WHERE group_id = grp;
@@ -269,10 +274,7 @@ DECLARE
 BEGIN
     UPDATE cleave.authority SET state = 'fenced' WHERE group_id = grp AND state = 'handed' AND epoch = at_epoch RETURNING * INTO a;
     IF FOUND THEN
-        PERFORM cleave.set_sequence(seqrelid, (value ->> 0)::bigint, (value ->> 1)::boolean) FROM jsonb_each(a.sequences),
-            LATERAL (SELECT * FROM pg_sequence WHERE seqrelid = to_regclass(key) OFFSET 0) q
-        WHERE cleave.epoch(grp) < 0 AND pg_sequence_last_value(seqrelid) = CASE WHEN seqincrement > 0 THEN seqmax ELSE seqmin END;
-        PERFORM cleave.switch_methods(grp, false), cleave.reopen(grp);
+        PERFORM cleave.resume_sequences(a, true), cleave.switch_methods(grp, false), cleave.reopen(grp);
         PERFORM cleave.date_departure(grp);
     END IF;
 END $$;

@@ -1,0 +1,1 @@
+CREATE SEQUENCE cleave.last_using_up;
