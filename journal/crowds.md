@@ -40,7 +40,7 @@ I first blamed a grace of 20 ms, in which a free row was granted again. Taking i
 
 ## What is left
 
-A queue inside PostgreSQL, as for a row that no key names or a table in `hot_rows.off`, is not refused. If it takes over 400 ms to drain, the flip still gives up.
+A queue inside PostgreSQL, as for a row that no key names or a table in `hot_rows.off`, is not refused. Its waiters [give way](bugs/flip-gives-up-beside-a-queue-for-a-row.md) if they can.
 
 ## Bursts, and overload that lasts
 

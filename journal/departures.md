@@ -49,5 +49,5 @@ run each on a busy machine, and includes other changes.
 
 ## What is left
 
-- While any procedure that commits is running, an open transaction that has read the group's sequences makes the flip back off.
+- While any procedure that commits is running, an open transaction that has read a sequence [near its end](bugs/flip-cannot-lock-a-sequence-beside-a-procedure.md) makes the flip back off.
 - Dynamic SQL that overlaps a hand-over is sent no more of its answer until it ends, and gets `40001` if 64 MB gather meanwhile.

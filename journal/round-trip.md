@@ -39,4 +39,4 @@ That sale made about 6,000 round trips a second, of which 1,500 are heartbeats. 
 - **The kernel stamps each arrival.** So the thread may sleep through arrivals and read them late, and only its sends need be on time. It learns how late those are, and wakes that much earlier.
 - **A server that is down must refuse.** Elections act on `ECONNREFUSED` at once, and otherwise wait. So the proxy listens only while the server does.
 - **The `http` addresses are left out.** They trust a caller by its socket's owner, and through a proxy every caller would be the cluster's user.
-- **The limit is 20 ms.** At 50 ms no flip fitted in its deadline, and `cleave flip` was still backing off after ten minutes.
+- **The limit is 50 ms,** at which [no flip fits](open-in-moves.md) in its deadline. At 20 ms one only just does.

@@ -7,5 +7,5 @@
 - **Fix:** A command on a function now touches a table only if the table calls that function, or calls one in SQL or a procedural language, which may call it.
   Procedures and triggers' functions touch none.
 - **Test:** `test/finds/fixes/flip-starves-while-functions-are-created.py`, and `TestAFunctionCastsDoubtOnlyOnTablesThatMayCallIt`.
-- **What is left:** A table that calls a function in SQL or a procedural language is still compared again after any other function is made, and a flip gives up
-  after 20 long comparisons. PostgreSQL does not record what a body calls, and a wrong guess would let a broken index through.
+- **Later (N50):** A table that calls a function in SQL or PL/pgSQL was still compared after any other was made. `cleave.may_reach` now follows the names in the bodies, and takes in every function that an operator,
+  a cast or anything else depends on. Only dynamic SQL or another language on the way, or a renaming, still counts for all.

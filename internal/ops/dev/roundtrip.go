@@ -24,7 +24,7 @@ import (
 // The bounds of a round trip, other than 0.
 const (
 	ShortestRoundTrip = 200 * time.Microsecond
-	LongestRoundTrip  = 20 * time.Millisecond // at 50 ms no flip fits in its deadline
+	LongestRoundTrip  = 50 * time.Millisecond
 )
 
 const (
