@@ -13,12 +13,22 @@ These are single runs on ten cores, which the bursts nearly or wholly filled. Th
 | After, at 250, with lockers, cancellations and migrations of the sale's own tables | Not read | 1 of 59,000, behind such a migration |
 | After, at 250, with transfers among 18 tables, stores of one node and a round trip of 2 ms, beside another cluster | 276 of 285 | 1.7% |
 
-So it is **not shown** that the outside mix, at 1,000 a second on 32 cores, now keeps every write under 2 s.
+## The rate that holds
 
-## What is left: the work after a migration
+`experiments/mix/mix.py` plays that mix with pgbench, on four stores of three nodes. These are single runs of 100 s on ten cores, near d6562ee3, with an `ADD COLUMN` every 8 s.
 
-An `ADD COLUMN` takes 0.7-2 s here, and its table's writers wait for most of that. Then every router and coordinator loads the catalog, the statements that it has overtaken wait for that with their row locks,
-and every backend prepares its statements anew.
+| A second, and in bursts | Cores busy in the bursts | Groups flipped | Transactions | Slowest, s | Failed |
+| --- | --- | --- | --- | --- | --- |
+| 300; 600 | 44-76% | 9 | 43,038 | 0.38 | 0 |
+| 700; 1,400 | 80-95% | 6 | 99,669 | 1.80, an audit | 13 |
 
-That is also what breaks `TestPeakDay` on a slow machine. Its five cores were 90-97% busy for about 2 s after a migration. In one run checkouts then took 2.6 s, while the flip held them for 55 ms.
-In 15 runs each on five cores, its slowest checkout took 0.6-2.9 s at 04ecc954, and 0.3-2.0 s at 7a7672bb. The four over 2 s came together, when the host withheld processor time. No fix has been tried.
+Twelve of those got the `40001` of a snapshot that a flip has overtaken. The other was told that its store did not own the group, and its kind was not recorded.
+The second run fell up to 2.04 s behind its schedule, so that is about the most that ten cores take. The outside mix itself has not been repeated on 32 cores.
+
+## Other stalls that were looked for
+
+| Suspicion | Run | Result |
+| --- | --- | --- |
+| A migration | | [It now costs other tables less.](bugs/migration-stalls-a-busy-machine.md) |
+| A primary's clock jumps | `shop chaos --sale --rate 200 --rounds 8 --seed 110 --pairs 0 --targets primary --faults clock-jump` | The longest stall was 0.71 s. Those over 2 s came of [an old password](bugs/standbys-reconnect-with-the-old-secret.md). |
+| Writers beside an overloaded sale (N73) | 100 updates a second in the orders' store, beside 800 clients that never pause, batched and then as holders | None failed. The slowest took 0.46 s on ten cores, and 1.65 s on four that the sale filled. |

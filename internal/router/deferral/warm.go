@@ -38,7 +38,7 @@ func (d *Deferral) Seated(sessions int) {
 				return
 			}
 			h.queue.Expect(at, origin, names)
-			go h.Pools.Warm(h.Life, at, login, settings, h.pipelines+h.crowd, func(conn *pool.Conn) {
+			go h.Pools.WarmUntilWanted(h.Life, at, login, settings, h.pipelines+h.crowd, func(conn *pool.Conn) {
 				_, _ = conn.Exec(h.Life, wire.Text(beginRehearsals, v.Epochs), batch.OpenTables(names))
 			})
 			batch.WarmOwn(at, 2, 0)

@@ -120,6 +120,26 @@ func (ps *Pools) Warm(ctx context.Context, s *store.Store, login auth.Login, set
 			return // whoever needs the store will be told
 		}
 		defer c.Release()
-		work(c)
+		if work(c); ctx.Err() != nil {
+			return
+		}
 	}
+}
+
+// WarmUntilWanted is Warm for work that may come at any moment. Once that waits for a connection, it gets those that are being kept.
+func (ps *Pools) WarmUntilWanted(ctx context.Context, s *store.Store, login auth.Login, settings *Settings, n int, work func(*Conn)) {
+	ctx, stop := context.WithCancel(ctx)
+	defer stop()
+	p := ps.pool(key{store: s, user: login.User, id: login.ID})
+	ps.Warm(ctx, s, login, settings, n, func(c *Conn) {
+		if work(c); p.isWanted() {
+			stop()
+		}
+	})
+}
+
+func (s *supply) isWanted() bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return len(s.waiting) > 0
 }
