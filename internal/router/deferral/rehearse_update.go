@@ -131,17 +131,16 @@ func (d *Deferral) foresee(r *state.Request, item *deferred) (answer, error) {
 			}
 		case !every(func(step shape.Step) bool { return step.Passes }):
 			return answer{doomed: true}, nil
-		case sole || plenty && (outwaited || !d.endangersLarger(r, item, rivals)):
+		case plenty && !sole && !outwaited && d.endangersLarger(r, item, rivals):
+			outwaited, err = true, d.outwaitStakes(item)
+		case plenty || sole:
 			return answer{}, nil
-		case !plenty && u.rivals > 0 && !outwaited && d.shouldYield(item, start):
+		case u.rivals > 0 && !outwaited && d.shouldYield(item, start):
 			if !d.yieldToRivals(u, item, min(2*time.Millisecond+time.Since(start)/4, longestYield)) {
 				return answer{}, d.Tx.Interruption()
 			}
-		case !outwaited && (plenty || d.mayOutwaitStakes(item)):
-			outwaited = true
-			if err := d.outwaitStakes(item); err != nil {
-				return answer{}, err
-			}
+		case !outwaited && d.mayOutwaitStakes(item):
+			outwaited, err = true, d.outwaitStakes(item)
 		case item.hole:
 			return answer{}, nil
 		case r.Time.Keyword && item.at.Index == 0 && (len(d.held) == 0 || d.sole):
@@ -151,6 +150,9 @@ func (d *Deferral) foresee(r *state.Request, item *deferred) (answer, error) {
 			}
 		default:
 			return answer{obstacle: errScarce}, nil
+		}
+		if err != nil {
+			return answer{}, err
 		}
 	}
 }

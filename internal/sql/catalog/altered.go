@@ -24,7 +24,7 @@ func (c *Catalog) followAlterations(earlier *Catalog) {
 	case earlier == nil:
 	case earlier.Schema == c.Schema:
 		c.alterations = earlier.alterations
-	case altered.Version == c.Schema && altered.Version == earlier.Version+1:
+	case altered.Version == c.Schema && c.Schema == earlier.Version+1:
 		step := alteration{from: earlier.Schema}
 		for oid, name := range altered.Tables {
 			was := earlier.Relation(oid)
