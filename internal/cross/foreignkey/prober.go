@@ -150,8 +150,8 @@ func (p *Prober) run(shared *sharedProbe, s *store.Store, sql string) error {
 	return err
 }
 
-// query reads a store's newest rows, outside any transaction.
-func (p *Prober) query(ctx context.Context, c Client, s *store.Store, q wire.Query) ([][][]byte, error) {
+// query reads a store's newest rows, outside any client's transaction. Of several queries, the middle one has the rows.
+func (p *Prober) query(ctx context.Context, c Client, s *store.Store, queries ...wire.Query) ([][][]byte, error) {
 	g, err := s.Await(ctx)
 	if err != nil {
 		return nil, err
@@ -160,7 +160,7 @@ func (p *Prober) query(ctx context.Context, c Client, s *store.Store, q wire.Que
 	if err != nil {
 		return nil, err
 	}
-	results, err := conn.Exec(ctx, q)
+	results, err := conn.Exec(ctx, queries...)
 	deposed := conn.Primary != g.Primary
 	conn.Release()
 	if err != nil {
@@ -168,5 +168,5 @@ func (p *Prober) query(ctx context.Context, c Client, s *store.Store, q wire.Que
 	} else if deposed {
 		return nil, sqlstate.Errorf(sqlstate.Retry, "store %s has a new primary", s.Name)
 	}
-	return results[0].Rows, s.Vouch(ctx, g)
+	return results[len(queries)/2].Rows, s.Vouch(ctx, g)
 }

@@ -270,6 +270,9 @@ func (k keyTx) Exec(ctx context.Context, table *catalog.Relation, access foreign
 		return nil, err
 	}
 	p := k.Tx.Participant(at)
+	if err := k.Tx.RequireSameMoment(p); err != nil {
+		return nil, err
+	}
 	if k.RepeatableRead() && !p.Begun() { // its one snapshot is about to be taken, and serves the other keys too
 		if err := k.Tx.AwaitBarrierAt(ctx, at, txn.WholeStore); err != nil {
 			return nil, err

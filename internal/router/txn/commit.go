@@ -8,6 +8,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"time"
 
 	"cleave/internal/commit/receipt"
 	"cleave/internal/commit/xact"
@@ -242,7 +243,7 @@ func (tx *Tx) CommitThrough(voters []*Participant, decider *store.Store, decide 
 func (tx *Tx) EndReaders(voters []*Participant) (wait func()) {
 	var ending sync.WaitGroup
 	for _, p := range tx.participants {
-		if !slices.Contains(voters, p) && !tx.ChangedSettings && p.conn != nil && !p.reserved && !p.conn.Pinned() && !p.Lost() && p.conn.TxStatus == 'T' {
+		if !slices.Contains(voters, p) && !p.spare && !tx.ChangedSettings && p.conn != nil && !p.reserved && !p.conn.Pinned() && !p.Lost() && p.conn.TxStatus == 'T' {
 			ending.Go(func() {
 				if p.commitRead(); !p.Lost() {
 					tx.Release(p)
@@ -318,7 +319,7 @@ func chooseDecider(voters []*Participant, updated []string) *Participant {
 
 // CommitRest ends what is still open once the voters have committed. It returns a store's refusal of that, or of EndReaders.
 func (tx *Tx) CommitRest() (refusal error) {
-	tx.endParticipants((*Participant).commitRead)
+	tx.endParticipants(commitQuery, (*Participant).commitRead)
 	for _, p := range tx.participants {
 		refusal = cmp.Or(refusal, p.refusal)
 	}
@@ -327,7 +328,7 @@ func (tx *Tx) CommitRest() (refusal error) {
 
 // RollBack ends the transaction in every store. A connection that fails this is closed, which has the same effect.
 func (tx *Tx) RollBack() {
-	tx.endParticipants(func(p *Participant) { _, _ = p.conn.Exec(context.Background(), rollbackQuery) })
+	tx.endParticipants(rollbackQuery, func(p *Participant) { _, _ = p.conn.Exec(context.Background(), rollbackQuery) })
 }
 
 // commitRead commits a participant that FindWriters has left without a vote. Its store has said that it has nothing to keep
@@ -339,11 +340,15 @@ func (p *Participant) commitRead() {
 }
 
 // endParticipants ends the participants that are still open, all at once.
-func (tx *Tx) endParticipants(end func(*Participant)) {
+func (tx *Tx) endParticipants(command wire.Query, end func(*Participant)) {
 	var others sync.WaitGroup
 	var last *Participant
 	for _, p := range tx.participants {
 		if p.conn == nil || p.reserved || p.Lost() || p.conn.TxStatus == 'I' {
+			continue
+		}
+		if p.spare && !p.conn.Pinned() {
+			others.Go(func() { p.endSpare(command) })
 			continue
 		}
 		if previous := last; previous != nil {
@@ -353,6 +358,17 @@ func (tx *Tx) endParticipants(end func(*Participant)) {
 	}
 	if last != nil {
 		end(last)
-		others.Wait()
+	}
+	others.Wait()
+}
+
+// sparePatience is how long a transaction's end waits for a store that it has not used.
+const sparePatience = 250 * time.Millisecond
+
+func (p *Participant) endSpare(command wire.Query) {
+	ctx, cancel := context.WithTimeout(context.Background(), sparePatience)
+	defer cancel()
+	if _, err := p.conn.Exec(ctx, command); err != nil {
+		p.conn.Close()
 	}
 }

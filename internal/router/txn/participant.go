@@ -35,6 +35,7 @@ type Participant struct {
 
 	passage     *barrier.Passage // nil if it needs a new barrier
 	missed      bool             // its store was down when the transaction took its snapshots
+	apart       bool             // its snapshot is of another moment than the other stores'
 	snapshotted bool             // its SERIALIZABLE transaction has taken its snapshot
 	unwatched   bool             // and did so when no table was crossed, which is yet to be confirmed
 	outrun      error            // why that has failed
@@ -47,6 +48,7 @@ type progress struct {
 	begun     bool
 	reserved  bool // see Reserve
 	ordered   bool // see OrderSnapshot
+	spare     bool // it has only taken a snapshot, in case that is needed, so its store's fate does not matter
 	began     time.Time
 	opened    int          // pipelines
 	owed      []wire.Query // to run before its next statement
@@ -159,6 +161,7 @@ func (tx *Tx) Open(p *Participant) error {
 	if p.missed {
 		return errMissed(p.Store)
 	}
+	p.spare = false
 	if !p.begun && !p.reserved {
 		p.began = time.Now()
 	}
@@ -275,7 +278,9 @@ func (p *Participant) ForgetGuards() { p.stamp, p.guarded = 0, nil }
 
 // RollBackTo runs a participant's rollback to a savepoint, which may undo what the fence has set there.
 func (tx *Tx) RollBackTo(p *Participant, command wire.Query) error {
-	if _, err := tx.Exec(p, command); err != nil {
+	if p.spare {
+		p.Owe(command)
+	} else if _, err := tx.Exec(p, command); err != nil {
 		p.conn.Close() // it no longer matches the others
 		return err
 	}

@@ -49,14 +49,36 @@ func (tx *Tx) snapshotOthers(p *Participant) error {
 	if others = slices.DeleteFunc(others, tx.misses); len(others) > 0 && (!readOnly || !deferrable) {
 		return tx.snapshotWith(p, others, restartable)
 	}
-	for _, at := range others { // it may wait for the very commits that a cut holds, and will read only one of them
+	return tx.snapshotApart(p, others) // it may wait for the very commits that a cut holds
+}
+
+// snapshotApart takes the other stores' snapshots with no cut. Any one of them can serve, but no key between two.
+func (tx *Tx) snapshotApart(p *Participant, others []*store.Store) error {
+	p.apart = true
+	for _, at := range others {
 		other := tx.Participant(at)
+		if other.apart = true; tx.SerialAt != nil {
+			continue
+		}
+		unused := !other.begun
 		if err := tx.readyForSnapshot(other); err != nil {
+			return err
+		}
+		if err := tx.OrderSnapshot(other, WholeStore); err != nil {
 			return err
 		}
 		if err := tx.snapshot([]*Participant{other}); err != nil {
 			return err
 		}
+		other.spare = unused
+	}
+	return nil
+}
+
+// RequireSameMoment comes before a key's check in a participant.
+func (tx *Tx) RequireSameMoment(p *Participant) error {
+	if p.apart && p.Store != tx.SerialAt {
+		return ErrMomentGone
 	}
 	return nil
 }
@@ -67,11 +89,9 @@ func (tx *Tx) snapshotWith(p *Participant, others []*store.Store, restartable bo
 	defer cancel()
 	all := slices.Concat(others, []*store.Store{p.Store})
 	switch err := tx.snapshotTogether(ctx, all, restartable); {
-	case errors.Is(err, errCutIsSlow) && restartable: // it may never need the others
+	case errors.Is(err, errCutIsSlow) && restartable: // it may never check a key
 		tx.DropAll(tx.participants)
-		for _, at := range others {
-			tx.Participant(at).missed = true
-		}
+		return tx.snapshotApart(p, others)
 	case errors.Is(err, errCutIsSlow):
 		return ErrMomentGone
 	case err != nil:
@@ -79,7 +99,7 @@ func (tx *Tx) snapshotWith(p *Participant, others []*store.Store, restartable bo
 	default:
 		for _, at := range all {
 			taken := tx.Participant(at)
-			taken.snapshotted, taken.ordered = true, true
+			taken.snapshotted, taken.ordered, taken.spare = true, true, restartable
 		}
 	}
 	return nil
