@@ -174,8 +174,8 @@ func (c *Clock) timeMemoOf(plan *analyze.Plan) *timeMemo {
 
 // ShareTime makes a statement see its transaction's time.
 func (c *Clock) ShareTime(r *state.Request) error {
-	if r.Kind == analyze.Lock && c.habit == nil { // which may wait
-		c.reserveAhead()
+	if r.Kind == analyze.Lock && c.habit == nil {
+		c.reserveForLock()
 	}
 	if !state.RunsQuery(r) {
 		return nil

@@ -62,6 +62,19 @@ func (c *Clock) reserveAhead() {
 	}
 }
 
+// reserveForLock comes before a first LOCK, which may wait, has no habit, and often begins a migration.
+func (c *Clock) reserveForLock() {
+	if c.reserveAhead(); len(c.Tx.View.Owners) < 2 {
+		return
+	}
+	stores := []*store.Store{c.Stores.First()}
+	for needed := range c.neededClocks.Range {
+		at, _ := needed.(*store.Store)
+		stores = append(stores, at)
+	}
+	c.reserveAll(stores)
+}
+
 // guessAhead begins in the store that the session's last transactions point to.
 func (c *Clock) guessAhead() {
 	if c.from == nil && !c.Tx.Connected() && (c.lateFor != nil || !c.avoidedFirst) {

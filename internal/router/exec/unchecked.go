@@ -18,6 +18,7 @@ type unchecked struct {
 	analyze.Statement
 	at     *txn.Participant
 	failed bool // so that only what no rollback undoes can be left
+	kept   bool // its settings have been read back
 }
 
 // NoteFailed follows a statement that has failed in a store.
@@ -34,7 +35,23 @@ func (x *Executor) noteUnchecked(p *txn.Participant, r *state.Request, failed bo
 	known := func(u unchecked) bool { return u.Plan == r.Plan && u.at == p && u.failed == failed }
 	if p != nil && x.mayBeOutplanned(r) && !slices.ContainsFunc(x.unchecked, known) {
 		p.CheckSchemaAtEnd(r.Version)
-		x.unchecked = append(x.unchecked, unchecked{r.Statement, p, failed})
+		x.unchecked = append(x.unchecked, unchecked{Statement: r.Statement, at: p, failed: failed})
+	}
+}
+
+// KeepLaterSettings follows a commit. It has the settings read back that such code has made, if it can tell which those are.
+func (x *Executor) KeepLaterSettings() {
+	for i, u := range x.unchecked {
+		if u.at.CheckSchemaNow(); u.failed || !u.at.Outplanned || u.at.Conn() == nil {
+			continue
+		}
+		gain, err := x.gainOf(x.Life, u.at.Store, u.Statement)
+		if err != nil || gain.Traits&(analyze.SessionState|analyze.Settings) == 0 {
+			continue
+		}
+		if later, err := x.Tracker.Latest().Analyzer.Get(u.SQL, u.Path); err == nil {
+			x.unchecked[i].kept = x.Keeper.RiskAfterCommit(u.at, later[0])
+		}
 	}
 }
 
@@ -59,7 +76,10 @@ func (x *Executor) mayHaveLost(u unchecked) bool {
 		lasting = analyze.SessionLock
 	}
 	if !u.failed {
-		lasting |= analyze.SessionState | analyze.Settings | analyze.Temp
+		lasting |= analyze.Temp
+	}
+	if !u.failed && !u.kept {
+		lasting |= analyze.SessionState | analyze.Settings
 	}
 	return gain.Traits&lasting != 0 || gain.State.Stays
 }

@@ -28,6 +28,7 @@ func (s *session) commit() (err error) {
 		s.Warn(sqlstate.Of(err), "the transaction's writes are committed, but a store that it only read has failed: "+err.Error())
 	}
 	s.recordCommit()
+	s.executor.KeepLaterSettings()
 	s.Keeper.EndLocals()
 	s.Keeper.KeepSettings(s.client.Close)
 	s.stampNotifications()

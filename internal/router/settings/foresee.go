@@ -7,6 +7,7 @@ import (
 	"cleave/internal/router/state"
 	"cleave/internal/router/strategy"
 	"cleave/internal/router/txn"
+	"cleave/internal/sql/analyze"
 )
 
 // Code that may change its session is asked twice what it has done: behind its statement, and behind its commit, which ends the
@@ -53,6 +54,19 @@ func (k *Keeper) ForeseeLasting(p *txn.Participant) {
 	if c.wiping = c.opaque && p.Conn().Encoding == k.Env.Encoding; c.wiping {
 		k.Tx.QueueWipe(p, k.Settings)
 	}
+}
+
+// RiskAfterCommit is RiskSettings for code that no plan showed. It returns false if KeepSettings could miss a change, or take another for the last.
+func (k *Keeper) RiskAfterCommit(p *txn.Participant, st analyze.Statement) bool {
+	rival := func(other *txn.Participant) bool {
+		return other != p && (k.changed.Of(other).unknown || k.changed.Of(other).names != nil)
+	}
+	if c := k.changed.Of(p); c.wiping || st.Opaque || st.State.HidesSetting || slices.ContainsFunc(k.Tx.Participants(), rival) {
+		return false
+	}
+	k.changed.Of(p).lasted = txn.Questions{}
+	k.RiskSettings(p, &state.Request{Statement: st})
+	return true
 }
 
 func (k *Keeper) lastingQueries(p *txn.Participant) []wire.Query {

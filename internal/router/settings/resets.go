@@ -103,9 +103,13 @@ func (k *Keeper) backToStartup(r *state.Request) (queries []wire.Query) {
 	return queries
 }
 
+// canStartWith first gives up any connection that is in the way and has run nothing.
 func (k *Keeper) canStartWith(option string) bool {
 	conns := slices.Collect(maps.Values(k.Pinned))
 	for _, p := range k.Tx.Participants() {
+		if lacks(p.Conn(), option) && p.Begun() && p.OnlyBegun() && k.Tx.Last == nil && len(k.Tx.Log)+len(k.Pinned) == 0 { // for a client that has paused
+			k.Tx.Drop(p)
+		}
 		conns = append(conns, p.Conn())
 	}
 	return slices.Contains(k.Options, option) && mayStartWith(option) &&

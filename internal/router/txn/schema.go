@@ -99,19 +99,26 @@ func (p *Participant) CheckSchemaAtEnd(planned int64) {
 	p.unchecked = min(cmp.Or(p.unchecked, planned), planned)
 }
 
-// closeIfOutplanned keeps from other sessions whatever such code has left under a later catalog.
-func (tx *Tx) closeIfOutplanned(p *Participant) {
+// CheckSchemaNow runs that check, if it is due and the participant's transaction has ended.
+func (p *Participant) CheckSchemaNow() {
 	planned := p.unchecked
-	if p.unchecked = 0; planned == 0 || p.Lost() || p.conn.TxStatus != 'I' {
+	if planned == 0 || p.conn == nil || p.Lost() || p.conn.TxStatus != 'I' {
 		return
 	}
 	results, err := p.conn.Exec(context.Background(), *withVersion(schemaCheckSQL, planned))
-	if err == nil && len(results[0].Notices) == 0 {
-		return
+	if p.unchecked = 0; err != nil {
+		p.Abandon()
+	} else if len(results[0].Notices) > 0 {
+		p.Outplanned, p.unchecked = true, planned
 	}
-	if p.Outplanned = p.Outplanned || err == nil; err != nil || !tx.session.KeepsLocks(p) {
+}
+
+// closeIfOutplanned keeps from other sessions whatever such code has left under a later catalog.
+func (tx *Tx) closeIfOutplanned(p *Participant) {
+	if p.CheckSchemaNow(); p.unchecked != 0 && !p.Lost() && p.conn.TxStatus == 'I' && !tx.session.KeepsLocks(p) {
 		p.Abandon()
 	}
+	p.unchecked = 0
 }
 
 // Abandon closes a pooled connection on which a statement may have left what no rollback undoes.

@@ -39,7 +39,7 @@ BEGIN
     END IF;
     RETURN (SELECT CASE WHEN EXISTS (
         SELECT FROM cleave.strays LEFT JOIN unnest(tables) t ON true
-        WHERE NOT surveyed AND (command ~ '^DROP INDEX|^CREATE VIEW$| (FUNCTION|PROCEDURE|ROUTINE|TYPE|DOMAIN)$' OR strpos(object, t) > 0
+        WHERE NOT surveyed AND (command ~ '^DROP INDEX|^ALTER EVENT TRIGGER$|^CREATE VIEW$| (FUNCTION|PROCEDURE|ROUTINE|TYPE|DOMAIN)$' OR strpos(object, t) > 0
             OR command = 'ALTER TABLE' AND EXISTS (SELECT FROM pg_inherits WHERE inhrelid = to_regclass(t))))
         THEN 0 ELSE version - regroupings END FROM cleave.catalog);
 END $$;

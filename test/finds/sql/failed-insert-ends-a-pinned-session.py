@@ -1,10 +1,6 @@
 #!/usr/bin/python3
-"""An audit trigger has dynamic SQL and reads current_setting('app.user', true). A session that holds an advisory lock or a temporary table, as a migration or a job does,
-gets one duplicate key. Its next insert ends the session with 57P02, "another session had set app.user". There is no other session, and nobody has set it.
-
-Promise: E1, T1; sessions.md allows this only if another session has set the setting. No fault is needed.
-Cause: after a failed opaque statement, noteCustom (router/settings/names.go) marks every setting that the schema names as perhaps defined, and refuseStrays takes those for another's.
-CONTROL=1 leaves the duplicate out.
+"""An audit trigger has dynamic SQL and reads a custom setting. A session that holds an advisory lock gets one duplicate key, and its next insert
+must not end it with 57P02. CONTROL=1 leaves the duplicate out.
 """
 from pair import pair
 from rig import CONTROL

@@ -1,9 +1,5 @@
 #!/usr/bin/python3
-"""A READ COMMITTED transaction that is idle after any simple query, as psycopg2's, psql's or Rails' often is, keeps that query's snapshot. On PostgreSQL it keeps none.
-So CREATE INDEX CONCURRENTLY of an unrelated table waits for as long as it idles, or fails and leaves an invalid index, and VACUUM removes no later dead row.
-
-Promise: T1, E10. No fault is needed.
-Cause: the router sends a simple query by Bind and Execute, and leaves the unnamed portal open until the next statement (RunInside in router/exec/run.go).
+"""An idle READ COMMITTED transaction keeps no snapshot, so CREATE INDEX CONCURRENTLY of another table does not wait for it.
 CONTROL=1 commits that transaction first.
 """
 from pair import pair

@@ -1,11 +1,6 @@
 #!/usr/bin/python3
-"""A migration that holds an advisory lock or a temporary table rolls back DDL with a dotted name, and then reads a setting whose name is a parameter, as SQLAlchemy's
-reflection does with psycopg 3. Its session is ended with 57P02, "another session had set t.id". There is no other session, no error and no fault.
-That error fails 20 of SQLAlchemy 2.1's 749 ComponentReflectionTest cases, which all pass on PostgreSQL.
-
-Promise: E1, E10, T1.
-Cause: settingNames (router/settings/names.go) takes every dotted name in DDL for a setting, noteCustom marks those as perhaps defined after a rollback, and current_setting($1)
-counts as a read of any name (stateInCall in sql/analyze/session.go). CONTROL=1 commits the DDL.
+"""A migration that holds an advisory lock rolls back DDL with a dotted name, and then reads a setting whose name is a parameter, as SQLAlchemy does.
+Its session must go on. CONTROL=1 commits the DDL.
 """
 from pair import pair
 from rig import CONTROL, answer

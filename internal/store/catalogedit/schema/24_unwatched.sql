@@ -36,6 +36,7 @@ END $$;
 -- pg_upgrade does not carry these edits, so each move puts them back.
 CREATE FUNCTION cleave.refuse_unwatched_ddl() RETURNS void LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
 BEGIN
+    PERFORM cleave.watch_switches() WHERE cleave.is_split();
     IF current_setting('server_version_num')::int < 170000 OR NOT cleave.is_split() THEN
         RETURN;
     END IF;
@@ -62,7 +63,7 @@ $$;
 CREATE FUNCTION cleave.allow_unwatched_ddl() RETURNS void LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
 BEGIN
     UPDATE pg_index SET indpred = NULL WHERE indexrelid < 16384 AND indpred IS NOT NULL;
-    IF FOUND THEN
+    IF EXISTS (SELECT FROM pg_opfamily WHERE (opfnamespace, opfname) = ('pg_catalog'::regnamespace, 'cleave_watched')) THEN
         PERFORM cleave.compare_dropped_by('oid_ops'), cleave.run_own_ddl('DROP OPERATOR FAMILY pg_catalog.cleave_watched USING btree');
     END IF;
 END $$;
