@@ -1,12 +1,11 @@
 -- The extension moddatetime is an updated_at trigger in C, which reads its store's own time. Outside the first store it gets a source
--- that calls now(), with the same errors.
+-- that calls now(), with the same errors. Unlike the extension it rounds to the column's precision, as the relay and joins would.
 
 CREATE FUNCTION cleave.share_moddatetime() RETURNS void LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
 DECLARE
     source text := $source$
         DECLARE
-            stamp   record;
-            stamped record;
+            stamp record;
         BEGIN
             IF TG_LEVEL <> 'ROW' OR TG_WHEN <> 'BEFORE' OR TG_OP <> 'UPDATE' THEN
                 RAISE internal_error USING MESSAGE = 'moddatetime: ' || CASE WHEN TG_LEVEL <> 'ROW' THEN 'must be fired for row'
@@ -14,20 +13,13 @@ DECLARE
             ELSIF TG_NARGS <> 1 THEN
                 RAISE internal_error USING MESSAGE = format('moddatetime (%s): A single argument was expected', TG_TABLE_NAME);
             END IF;
-            SELECT atttypid, atttypmod INTO stamp FROM pg_attribute WHERE attrelid = TG_RELID AND attname = TG_ARGV[0]::name AND attnum > 0;
+            SELECT atttypid INTO stamp FROM pg_attribute WHERE attrelid = TG_RELID AND attname = TG_ARGV[0]::name AND attnum > 0;
             IF NOT FOUND THEN
                 RAISE triggered_action_exception USING MESSAGE = format('"%s" has no attribute "%s"', TG_TABLE_NAME, TG_ARGV[0]);
             ELSIF stamp.atttypid NOT IN ('timestamp'::regtype, 'timestamptz'::regtype) THEN
                 RAISE triggered_action_exception USING MESSAGE = format('attribute "%s" of "%s" must be type TIMESTAMP or TIMESTAMPTZ', TG_ARGV[0], TG_TABLE_NAME);
-            ELSIF stamp.atttypmod IN (-1, 6) THEN
-                RETURN jsonb_populate_record(NEW, jsonb_build_object(TG_ARGV[0], now()));
             END IF;
-            -- It does not round. Only a list of a function's columns gives a value a precision without applying it.
-            EXECUTE format('SELECT %s FROM unnest(ARRAY[ROW(now()::%s)]) exact (stamp %s)',
-                string_agg(CASE WHEN attname = TG_ARGV[0] THEN 'exact.stamp' ELSE format('($1).%I', attname) END, ', ' ORDER BY attnum),
-                stamp.atttypid::regtype, format_type(stamp.atttypid, stamp.atttypmod))
-            FROM pg_attribute WHERE attrelid = TG_RELID AND attnum > 0 AND NOT attisdropped INTO stamped USING NEW;
-            RETURN stamped;
+            RETURN jsonb_populate_record(NEW, jsonb_build_object(TG_ARGV[0], now()));
         END $source$;
 BEGIN
     PERFORM cleave.run_own_ddl(format('CREATE OR REPLACE FUNCTION %s RETURNS trigger LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS %L', oid::regprocedure, source))
