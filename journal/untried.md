@@ -5,7 +5,6 @@ These rows of the list at 43e2907f are open, and no fix has been tried since. Ev
 | Rows | What | Test |
 | --- | --- | --- |
 | N45, N49, N50, N54, N77, N81, N82 | Waits and errors that the README lists | Each is expected to fail. |
-| N16, N23 | Settings after unwatched DDL, and `statement_timestamp()` in a procedure that commits | Both are reproduced, and expected to fail. |
 | N51, N52, N53, N59, N60, N78 | Flips at long round trips and with many routers, and waits that were seen once | None |
 | N62, N88, N98 | Races that no test forces, and [tests that failed once](unexplained.md) | None |
 | N64, N65, N66, N73, N74, N97 | Targets of speed and size, which stay missed | |
@@ -21,6 +20,6 @@ These were found by reading the queue and the clock. The list may not be whole.
 
 | Timer | Its expiry | Why it stays |
 | --- | --- | --- |
-| `lateLimit`, 100 ms | `40001` for a late need of a store's time | [It is left](bugs/keyword-in-the-first-store-gets-40001.md) for sales, a crowded pool, and keywords that no store replaces. |
-| `clockSlack` and `pauseLimit`, 5 and 50 ms | Other statements to the stores, and the same answer | They keep `now()` close to `BEGIN`. |
+| `clockSlack`, 5 ms | Other statements to the stores, and the same answer | It keeps `now()` close to `BEGIN`. |
+| `pauseLimit`, 100 ms of a client's silence after `BEGIN` | `40001` for an unforeseen need of a store's time | [Without it](bugs/crowd-loses-the-first-stores-time.md) that would always fail, or get a late time. |
 | The queue's | | [Renewals](renewals.md) has each. |

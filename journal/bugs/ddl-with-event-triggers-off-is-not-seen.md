@@ -9,4 +9,4 @@
 - **Not chosen:** A check in each write's pipeline would be a second prepared statement for each table and connection. It would also miss replaced functions, and all DDL later than a `REPEATABLE READ` snapshot.
   The hash function cannot note a stray in place of refusing, since a write in the middle of a command would show the backend a half-made table.
 - **Test:** `test/finds/teams/ddl-with-event-triggers-off-is-not-seen.py`.
-- **Left (N16):** A superuser can still disable cleave's own event triggers. `test/finds/sql/unwatched-triggers-setting-is-lost.py` then loses a setting, and is expected to fail.
+- **Later (N16):** [Disabling cleave's own event triggers](unwatched-triggers-setting-is-lost.md).

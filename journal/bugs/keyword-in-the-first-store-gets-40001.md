@@ -5,7 +5,7 @@
 - **Cause:** Only the first 32 transactions of a kind take that store's time in case they need it.
 - **Fix:** Every block now reserves a connection there, on which only `BEGIN` and the query for the time have run. The transaction does not count it as begun, so no savepoint or commit waits for it.
   The one wait, for that query, ends when the store's lease does.
-- **Left:** No reserve is made in a sale, or past half of the pool, since a slow store would otherwise take the first's connections. There the habits and the 100 ms remain. That limit only turns errors into answers: without it each late need would fail, or `now()` could be any time after `BEGIN`.
+- **Later:** [Sales and crowded pools](crowd-loses-the-first-stores-time.md).
 - **What failed:** Every transaction took the first store's time while that had such code. That passed the script, but a hang of that store then stopped the other stores' clients for 20 s, as an outside test showed with `core/first-stores-hang-fails-other-stores-transactions.py`. So it was undone.
 - **Test:** `core/keyword-in-the-first-store-gets-40001.py`, `core/first-stores-time-is-held-in-reserve.py` and `sql/slow-transaction-gets-40001-for-dynamic-sql.py`.
 - **Cost:** In such a schema, a round trip and a connection to the first store for each block that begins elsewhere. Not timed.

@@ -12,4 +12,4 @@ All come from the project's own records.
 | N42, the dashboard's password opens `/metrics` | Fixed, so no scraper holds it: `test/e2e/access_test.go`. Certificates for `http` are still self-signed, and `/metrics` is still open on loopback. |
 | N43, nothing reaches syslog | A node of several refuses such a `log_destination`, where it had logged elsewhere in silence: `TestALogThatWouldGoNowhereIsRefused`. Programs that PostgreSQL starts still cannot reach syslog. |
 | N58, the log gathers | A limit. One PostgreSQL keeps its log while `archive_command` fails, and so does a standby with `archive_mode = always`; dropping it would be a gap. That a move measures only the primary's main disk is open, and was not tried. |
-| N86, a direct login trigger that writes | Open: `access/direct-login-trigger-shuts-routers-out.py`. No fix was built. PostgreSQL lists a login's triggers before it fires the first, so cleave's own cannot stop the rest. A grant of `event_triggers` would let direct clients escape too. What is left is to rewrite the application's function. |
+| N86, a direct login trigger that writes | [Fixed](direct-login-trigger-shuts-routers-out.md). |

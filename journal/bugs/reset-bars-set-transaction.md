@@ -6,4 +6,4 @@
 - **Fix.** It is put back by `SET`, unless it is not ASCII, or is a list that `SET` would respell.
 - **Test.** `test/finds/sql/reset-bars-set-transaction.py`.
 - **Cost.** None.
-- **Left.** `RESET ALL`, after which the router must hide its parameters again, and such lists: `reset-all-still-bars-set-transaction.py` is expected to fail.
+- **Later.** [`RESET ALL` and such lists](reset-all-still-bars-set-transaction.md).
