@@ -5,4 +5,4 @@
 - **Cause:** PostgreSQL records no such dependency, and the release dropped the table.
 - **Fix:** Each store's own transaction looks for such functions, and the trial refuses the release with the name. `cleave crossings` does not list them.
 - **Test:** `teams/release-breaks-triggers-that-borrow-a-type.py`.
-- **Cost:** It goes by the text, so a comment or a helper that only the other side calls can block a release too.
+- **Cost:** It goes by the text, so a helper that only the other side calls can block a release too.

@@ -117,10 +117,10 @@ const describeSQL = `
 			concat_ws(' ', (SELECT tmplname FROM pg_ts_template t WHERE t.oid = dicttemplate), dictinitoption), ''
 		FROM pg_ts_dict WHERE $1 IS NULL AND dictnamespace::regnamespace::text !~ '^pg_temp'
 		UNION ALL
-		SELECT format('` + supplied + `%s in PostgreSQL %s', name, current_setting('server_version_num')::int / 10000), 0, 0, 0, NULL, common::text, ''
+		SELECT format('` + supplied + `%s in PostgreSQL %s', name, current_setting('server_version_num')::int / 10000), 0, 0, 0, NULL, concat(common, code), ''
 		FROM supplies WHERE $1 IS NULL AND $2
 		UNION ALL
-		SELECT 'a grant on ' || name, 0, 0, 0, NULL, grants::text, '' FROM supplies WHERE $1 IS NULL AND $2 AND grants <> '{}'
+		SELECT '` + supplied + `' || name, 0, 0, 0, NULL, grants::text, '' FROM supplies WHERE $1 IS NULL AND $2
 		UNION ALL
 		SELECT 'extension ' || extname, 0, 0, 0, NULL, extnamespace::regnamespace::text, '' FROM pg_extension WHERE $1 IS NULL AND extname <> 'pg_prewarm'
 	)

@@ -164,6 +164,9 @@ type querier interface {
 	Query(ctx context.Context, sql string, args ...any) (pgx.Rows, error)
 }
 
+// standbysRolesSQL lists the roles that a store's standbys have logged in with. Those logins stay the store's own.
+const standbysRolesSQL = `SELECT DISTINCT usename::text FROM pg_stat_activity WHERE backend_type = 'walsender' AND datid IS NULL AND usename IS NOT NULL`
+
 // roleChanges returns the statements that would make the second store's roles, as db shows them, those of the first.
 func roleChanges(ctx context.Context, from, to *store.Grant, db querier) (undo, lacking []string, _ error) {
 	self := to.ConnConfig()
@@ -172,6 +175,11 @@ func roleChanges(ctx context.Context, from, to *store.Grant, db querier) (undo, 
 		return nil, nil, err
 	}
 	present, err := roleStatements(ctx, db, self.Database)
+	if err != nil {
+		return nil, nil, err
+	}
+	rows, _ := db.Query(ctx, standbysRolesSQL)
+	standbys, err := pgx.CollectRows(rows, pgx.RowTo[string])
 	if err != nil {
 		return nil, nil, err
 	}
@@ -185,11 +193,11 @@ func roleChanges(ctx context.Context, from, to *store.Grant, db querier) (undo, 
 		}
 	}
 	for _, s := range wanted {
-		if !isPresent[s.SQL] && (!s.Login || s.Role != self.User) {
+		if !isPresent[s.SQL] && (!s.Login || s.Role != self.User && !slices.Contains(standbys, s.Role)) {
 			lacking = append(lacking, s.SQL)
 		}
 	}
-	rows, _ := db.Query(ctx, `SELECT format('SELECT cleave.retire_role(%s)', gone) FROM cleave.note_shared_roles($1) gone`, slices.Collect(maps.Keys(known)))
+	rows, _ = db.Query(ctx, `SELECT format('SELECT cleave.retire_role(%s)', gone) FROM cleave.note_shared_roles($1, $2) gone`, slices.Collect(maps.Keys(known)), standbys)
 	gone, err := pgx.CollectRows(rows, pgx.RowTo[string])
 	return append(undo, gone...), lacking, err
 }

@@ -1,9 +1,12 @@
 package seed
 
 // suppliesSQL lists the functions and relations of PostgreSQL and of extensions, with the privileges that everyone has, and
-// the grants of more to ordinary roles. Their owners differ between servers.
+// the grants of more to ordinary roles. An extension's function has its code too. Their owners differ between servers.
 const suppliesSQL = `
-	SELECT o.name, member, common, CASE WHEN acl IS NULL THEN '{}' ELSE ARRAY(
+	SELECT o.name, member, common, (
+		SELECT concat_ws(' ', CASE WHEN probin IS NULL THEN md5(cleave.unshared(prosrc)) END, proconfig, prosecdef, provolatile, proisstrict, proleakproof)
+		FROM pg_proc f WHERE member AND (f.tableoid, f.oid) = (class, o.oid) AND proname !~ 'postgis.*(scripts|version)' -- which name their build
+	) AS code, CASE WHEN acl IS NULL THEN '{}' ELSE ARRAY(
 		SELECT DISTINCT format('GRANT %s ON %s TO %I%s', privilege_type, o.name, rolname, CASE WHEN is_grantable THEN ' WITH GRANT OPTION' END)
 		FROM aclexplode(nullif(acl, '{}')) JOIN pg_roles r ON r.oid = grantee
 		WHERE grantee >= 16384 AND NOT rolsuper AND privilege_type <> ALL (common || 'MAINTAIN'::text) AND grantee <> owner ORDER BY 1) END AS grants

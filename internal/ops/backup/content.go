@@ -2,6 +2,7 @@ package backup
 
 import (
 	"bufio"
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -41,11 +42,25 @@ func (src *source) dumpSchema(ctx context.Context, c *config.Cluster, rows *cont
 	if err := rows.readEarly(ctx, src); err != nil {
 		return nil, err
 	}
+	return src.dumpUnlocked(ctx, c, options...)
+}
+
+// dumpUnlocked lets a direct client's DDL through too, and pg_dump would print a part of that.
+func (src *source) dumpUnlocked(ctx context.Context, c *config.Cluster, options ...string) (*pgdump.Archive, error) {
 	if err := src.unlock(ctx); err != nil {
 		return nil, err
 	}
 	crashpoint.Hit("backup/unlocked")
-	return src.dump(ctx, c, options...)
+	archive, err := src.dump(ctx, c, options...)
+	if err != nil {
+		return nil, err
+	}
+	var then, now string
+	if err = errors.Join(src.conn.QueryRow(ctx, versionSQL).Scan(&then), src.grant.Pool.QueryRow(ctx, versionSQL).Scan(&now)); err != nil || then != now {
+		archive.Remove()
+		return nil, cmp.Or(err, fmt.Errorf("the schema of store %s changed during the backup; run it again", src.store.Name))
+	}
+	return archive, nil
 }
 
 func (c *content) readEarly(ctx context.Context, src *source) (err error) {

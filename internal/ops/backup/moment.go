@@ -169,10 +169,13 @@ func (m moment) takeAlike(ctx context.Context, stores *store.Set) error {
 	return m.requireAlike(ctx, stores)
 }
 
+// versionSQL changes with all DDL.
+const versionSQL = `SELECT concat((SELECT version FROM cleave.catalog), ' ', count(*), ' ', max(at)) FROM cleave.strays`
+
 func (m moment) versions(ctx context.Context) (_ []string, err error) {
 	versions := make([]string, len(m))
 	for i, src := range m {
-		err = errors.Join(err, src.conn.QueryRow(ctx, `SELECT concat((SELECT version FROM cleave.catalog), ' ', count(*), ' ', max(at)) FROM cleave.strays`).Scan(&versions[i]))
+		err = errors.Join(err, src.conn.QueryRow(ctx, versionSQL).Scan(&versions[i]))
 	}
 	return versions, err
 }

@@ -76,10 +76,7 @@ func (src *source) writeExtras(ctx context.Context, c *config.Cluster, out io.Wr
 	if len(own.publications) == 0 {
 		options = append(options, "--no-publications")
 	}
-	if err := src.unlock(ctx); err != nil { // see dumpSchema
-		return err
-	}
-	archive, err := src.dump(ctx, c, options...)
+	archive, err := src.dumpUnlocked(ctx, c, options...)
 	if err != nil {
 		return err
 	}

@@ -50,8 +50,10 @@ END $$;
 CREATE TABLE cleave.shared_roles (role oid PRIMARY KEY);
 
 -- Takes the names of the first store's roles, and returns the shared ones that it no longer has.
-CREATE FUNCTION cleave.note_shared_roles(names text[]) RETURNS SETOF oid LANGUAGE sql SET search_path = pg_catalog, pg_temp AS $$
-    INSERT INTO cleave.shared_roles SELECT oid FROM pg_roles JOIN unnest(names) name ON rolname = name::name EXCEPT TABLE cleave.shared_roles ORDER BY 1 ON CONFLICT DO NOTHING;
+CREATE FUNCTION cleave.note_shared_roles(names text[], spared text[]) RETURNS SETOF oid LANGUAGE sql SET search_path = pg_catalog, pg_temp AS $$
+    DELETE FROM cleave.shared_roles WHERE role IN (SELECT oid FROM pg_roles WHERE rolname = ANY (spared));
+    INSERT INTO cleave.shared_roles SELECT oid FROM pg_roles JOIN unnest(names) name ON rolname = name::name WHERE name <> ALL (spared)
+    EXCEPT TABLE cleave.shared_roles ORDER BY 1 ON CONFLICT DO NOTHING;
     SELECT role FROM cleave.shared_roles JOIN pg_roles ON oid = role WHERE rolname NOT IN (SELECT unnest(names)) AND rolname <> current_user AND role <> 10;
 $$;
 

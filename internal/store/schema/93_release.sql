@@ -26,10 +26,12 @@ $$;
 -- their rows, or is the function of no trigger that stays, goes with them.
 CREATE FUNCTION cleave.borrower_of(doomed oid[]) RETURNS text LANGUAGE sql SET search_path = pg_catalog, pg_temp SET standard_conforming_strings = on AS $$
     WITH tables (named) AS (
-        SELECT '(?:[\w$"]+\.)?"?\m(?:' || string_agg(regexp_replace(relname, '\W', '\\\&', 'g'), '|') || ')\M"?' FROM pg_class WHERE oid = ANY (doomed) AND relkind <> 'S')
-    SELECT min('function ' || p.oid::regprocedure) FROM pg_proc p, tables, regexp_replace(prosrc, concat_ws('|', named || '(?:\.[\w$"]+)?\s*%\s*(?:row)?type', '::\s*' || named,
+        SELECT '(?<![.\w$"])(?:' || string_agg(format('(?:"?%s"?\.)?"?%s"?', regexp_replace(nspname, '\W', '\\\&', 'g'), regexp_replace(relname, '\W', '\\\&', 'g')), '|') || ')(?![\w$])'
+        FROM pg_class c JOIN pg_namespace n ON n.oid = relnamespace WHERE c.oid = ANY (doomed) AND relkind <> 'S')
+    SELECT min('function ' || p.oid::regprocedure) FROM pg_proc p, tables, regexp_replace(prosrc, '(''[^'']*'')|--[^\n]*|/\*(?:[^*]|\*(?!/))*\*/', '\1 ', 'g') code,
+        regexp_replace(code, concat_ws('|', named || '(?:\.[\w$"]+\s*%\s*|\s*%\s*row)type', '::\s*' || named,
         '(?:declare|;)\s*(?!truncate|lock|analy|return|table)[\w$"]+\s+(?:constant\s+)?' || named || '(?=\s*(?:[;:=[]|default|not))'), '', 'gi') rest
-    WHERE p.oid >= 16384 AND pronamespace <> 'cleave'::regnamespace AND rest <> prosrc
+    WHERE p.oid >= 16384 AND pronamespace <> 'cleave'::regnamespace AND rest <> code
         AND NOT EXISTS (SELECT FROM pg_depend WHERE (classid, objid, deptype) = (p.tableoid, p.oid, 'e'))
         AND CASE WHEN prorettype = 'trigger'::regtype THEN EXISTS (SELECT FROM pg_trigger WHERE tgfoid = p.oid AND tgrelid <> ALL (doomed))
             ELSE rest !~* ('\m(?:from|join|into|update|table)\s+(?:only\s+)?' || named) END

@@ -6,22 +6,13 @@ catalog too. The backup must have the rows and large objects of its moment."""
 import os
 import signal
 import subprocess
-import tempfile
 from concurrent.futures import ThreadPoolExecutor
-from pathlib import Path
 
 from archive_kit import until
 from rig import PG_BIN, answer, cluster, connect, plain, verdict
+from traps import arm, stopped_at
 
-
-def stopped_at(point):
-    pid = int(until(lambda: next(Path(traps).glob(f"backup.{point}.*"))).suffix[1:])
-    c.paused.append(pid)
-    until(lambda: "State:\tT" in Path(f"/proc/{pid}/status").read_text())
-    return pid
-
-
-with tempfile.TemporaryDirectory() as traps, ThreadPoolExecutor() as beside, cluster("shared,s1", nodes=1, routers=1) as c, plain() as restored:
+with ThreadPoolExecutor() as beside, cluster("shared,s1", nodes=1, routers=1) as c, plain() as restored:
     dsn = c.routers()[0]
     connect(dsn).execute("".join(f"CREATE TABLE {t} (id int PRIMARY KEY); INSERT INTO {t} VALUES (1);" for t in ("staging", "moved", "done", "later", "parent"))
                          + "ALTER TABLE done ADD FOREIGN KEY (id) REFERENCES parent; CREATE VIEW seen AS TABLE later")
@@ -33,17 +24,15 @@ with tempfile.TemporaryDirectory() as traps, ThreadPoolExecutor() as beside, clu
     direct = [connect(c.primary(store)["dsn"]) for store in ("shared", "s1")]
     direct[1].execute("SELECT pg_catalog.lo_from_bytea(42, 'second')")
 
-    c.env["CLEAVE_CRASHPOINTS"] = traps
-    for point in "cut", "unlocked":
-        Path(traps, f"backup.{point}").write_text("pause")
+    arm(c, "cut", "unlocked")
     backup = beside.submit(c, "backup", c.dir / "shop.sql", check=False)
-    pid = stopped_at("cut")
+    pid = stopped_at(c, "cut")
     truncates = [beside.submit(answer, connect(dsn), f"TRUNCATE {t}") for t in ("staging", "moved")]
     until(lambda: all(answer(d, "SELECT FROM pg_locks WHERE NOT granted AND mode = 'AccessExclusiveLock'") not in ([], "SELECT 0") for d in direct))
     os.kill(pid, signal.SIGCONT)
-    until(lambda: backup.done() or not Path(traps, "backup.unlocked").exists())
+    until(lambda: backup.done() or not (c.dir / "backup.unlocked").exists())
     if not backup.done():
-        stopped_at("unlocked")
+        stopped_at(c, "unlocked")
         truncates[0].result(60)
         c("flip", "later")
         os.kill(pid, signal.SIGCONT)

@@ -1,0 +1,17 @@
+"""Stops `cleave backup` at its crash points."""
+from pathlib import Path
+
+from archive_kit import until
+
+
+def arm(c, *points):
+    c.env["CLEAVE_CRASHPOINTS"] = str(c.dir)
+    for point in points:
+        (c.dir / f"backup.{point}").write_text("pause")
+
+
+def stopped_at(c, point):
+    pid = int(until(lambda: next(c.dir.glob(f"backup.{point}.*"))).suffix[1:])
+    c.paused.append(pid)
+    until(lambda: "State:\tT" in Path(f"/proc/{pid}/status").read_text())
+    return pid
