@@ -238,7 +238,8 @@ BEGIN
             PERFORM cleave.guard_last_values() WHERE NOT wanted.owned; -- an owner waits for cleave.foretell
             PERFORM cleave.run_own_ddl(format('CREATE STATISTICS cleave.%I ON (CASE WHEN cleave.shows_sequences(%s) THEN 0 ELSE cleave.seal(%2$s) END) FROM cleave.mould',
                 wanted.name, wanted.group_id));
-            UPDATE pg_statistic_ext SET stxrelid = rel WHERE (stxname, stxnamespace) = (wanted.name::name, 'cleave'::regnamespace) RETURNING oid INTO seal;
+            UPDATE pg_statistic_ext SET stxrelid = rel, stxnamespace = 'pg_catalog'::regnamespace -- so that no dump has it, which would not restore
+            WHERE (stxname, stxnamespace) = (wanted.name::name, 'cleave'::regnamespace) RETURNING oid INTO seal;
             UPDATE pg_depend SET refobjid = rel WHERE (classid, objid, refclassid) = ('pg_statistic_ext'::regclass, seal, 'pg_class'::regclass);
             UPDATE pg_attribute SET attname = attname WHERE attrelid = rel AND attnum = 1;
         END IF;
