@@ -7,3 +7,6 @@
 - **Cost.** Those sessions wait for barriers like any other.
 - **Still open.** `test/finds/record/direct-client-sees-half-a-commit.py`. No fix was built. A store cannot ask a decider, and the read guard runs only when a query is planned.
   It could refuse every direct read of a crossed table, but a team reads its own store that way.
+- **Why no order of steps helps.** Two servers cannot show a commit at one instant, and whoever tells the second can die first. So the second must make its reader wait or fail from `PREPARE` on.
+  In stock PostgreSQL, all that stops a superuser's `SELECT` with a cached plan is `ACCESS EXCLUSIVE` on its table. Each participant would have to take that before it prepares, and two open writers of one table would then always deadlock.
+  Making each read plan anew, so that a guard runs, takes a commit that invalidates plans after every read. So the choice is between this window and no direct reads.

@@ -14,3 +14,5 @@
   - Tickets in place of those locks would order every kind of reader. But a decider's commits would then wait for its standbys one at a time. That was weighed on paper.
   - So was accepting two equal answers around a barrier, which would spare most cuts. Commits that undo each other defeat it.
   - The first build compared a listing with an empty one, so every slow read took a cut. Its answers were right, and only a test with a held gate noticed.
+  - `experiments/order/check-afterwards.patch` lists the participants around a write, and gives `40001` if one was decided. The script's write then failed, but so did 11 of 27 quick updates of untouched rows beside six writers,
+    and 22 of 27 that took 50 ms. It left functions out, which would fail likewise. So what remains needs an order among the commits themselves.

@@ -89,7 +89,7 @@ func (x *Executor) excludingChildren(homes []*store.Store, r *state.Request, run
 // yieldingToChildren runs a statement. If that has removed a parent whose child is under way, it gives back its rows, waits, and
 // starts over.
 func (x *Executor) yieldingToChildren(homes []*store.Store, r *state.Request, run func() (string, error)) (string, error) {
-	if !r.Notes || len(homes) > 1 || x.Tx.KeepsSnapshot() || !slices.ContainsFunc(r.Changes, keys.NamesParents) || !x.Repeatable(r) {
+	if !r.Notes || len(homes) > 1 || x.Tx.KeepsSnapshot() || !slices.ContainsFunc(slices.Concat(r.Changes, r.Actions), keys.NamesParents) || !x.Repeatable(r) {
 		return run()
 	}
 	p, start := x.Tx.Participant(homes[0]), x.Out.Mark()
