@@ -4,7 +4,6 @@ import (
 	"context"
 	"crypto/rand"
 	"fmt"
-	"maps"
 	"regexp"
 	"slices"
 	"strings"
@@ -197,7 +196,11 @@ func roleChanges(ctx context.Context, from, to *store.Grant, db querier) (undo, 
 			lacking = append(lacking, s.SQL)
 		}
 	}
-	rows, _ = db.Query(ctx, `SELECT format('SELECT cleave.retire_role(%s)', gone) FROM cleave.note_shared_roles($1, $2) gone`, slices.Collect(maps.Keys(known)), standbys)
+	var ids string
+	if err := from.Pool.QueryRow(ctx, `SELECT jsonb_object_agg(rolname, oid)::text FROM pg_roles WHERE rolname !~ '^(pg_|cleave_keys_)'`).Scan(&ids); err != nil {
+		return nil, nil, err
+	}
+	rows, _ = db.Query(ctx, `SELECT cleave.note_shared_roles($1::text::jsonb, $2)`, ids, standbys)
 	gone, err := pgx.CollectRows(rows, pgx.RowTo[string])
 	return append(undo, gone...), lacking, err
 }

@@ -21,8 +21,9 @@ const AlteredFunctions = `
 			DECLARE
 				wanted text;
 			BEGIN
-				FOR wanted IN SELECT f ->> 3 FROM json_array_elements(%L) f JOIN pg_extension ON (extname, extversion) = (f ->> 0, f ->> 1)
-					WHERE f ->> 3 <> (SELECT pg_get_functiondef(oid) FROM pg_proc WHERE proname = (f ->> 4)::name AND oid::regprocedure::text = f ->> 2)
+				FOR wanted IN SELECT concat(CASE WHEN extversion = f ->> 1 THEN nullif(f ->> 3, pg_get_functiondef(p.oid)) END,
+						';ALTER ROUTINE ' || (f ->> 2) || ' OWNER TO ' || (f ->> 5))
+					FROM json_array_elements(%L) f JOIN pg_extension ON extname = f ->> 0 JOIN pg_proc p ON proname = (f ->> 4)::name AND p.oid::regprocedure::text = f ->> 2
 				LOOP
 					BEGIN
 						EXECUTE wanted;
@@ -30,5 +31,6 @@ const AlteredFunctions = `
 						RAISE WARNING '%%', SQLERRM;
 					END;
 				END LOOP;
-			END$$, json_agg(ARRAY[extname::text, extversion, oid::regprocedure::text, definition, proname::text] ORDER BY oid)))
+			END$$, json_agg(ARRAY[extname::text, extversion, oid::regprocedure::text, definition, proname::text,
+				(SELECT quote_ident(rolname) FROM pg_roles r WHERE r.oid = proowner AND NOT rolsuper)] ORDER BY oid)))
 		FROM theirs WHERE extname IS NOT NULL HAVING count(*) > 0))`

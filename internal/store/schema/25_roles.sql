@@ -47,24 +47,28 @@ BEGIN
 END $$;
 
 -- The roles that a later store has been seen to share with the first. Its others are its team's own.
-CREATE TABLE cleave.shared_roles (role oid PRIMARY KEY);
+CREATE TABLE cleave.shared_roles (role oid PRIMARY KEY, in_first oid NOT NULL);
 
--- Takes the names of the first store's roles, and returns the shared ones that it no longer has.
-CREATE FUNCTION cleave.note_shared_roles(names text[], spared text[]) RETURNS SETOF oid LANGUAGE sql SET search_path = pg_catalog, pg_temp AS $$
-    DELETE FROM cleave.shared_roles WHERE role IN (SELECT oid FROM pg_roles WHERE rolname = ANY (spared));
-    INSERT INTO cleave.shared_roles SELECT oid FROM pg_roles JOIN unnest(names) name ON rolname = name::name WHERE name <> ALL (spared)
-    EXCEPT TABLE cleave.shared_roles ORDER BY 1 ON CONFLICT DO NOTHING;
-    SELECT role FROM cleave.shared_roles JOIN pg_roles ON oid = role WHERE rolname NOT IN (SELECT unnest(names)) AND rolname <> current_user AND role <> 10;
+-- Takes the OIDs of the first store's roles, by name. It returns the statements for the shared ones that have been renamed or dropped there.
+-- Those may be a moment old, so a note alone proves neither: the names must fit too.
+CREATE FUNCTION cleave.note_shared_roles(first jsonb, spared text[]) RETURNS SETOF text LANGUAGE sql SET search_path = pg_catalog, pg_temp AS $$
+    DELETE FROM cleave.shared_roles WHERE NOT EXISTS (SELECT FROM pg_roles WHERE oid = role AND rolname <> ALL (spared)
+        AND (NOT first ? rolname OR in_first IN (SELECT value::oid FROM jsonb_each_text(first))));
+    INSERT INTO cleave.shared_roles SELECT oid, (first ->> rolname)::oid FROM pg_roles
+    WHERE first ? rolname AND rolname <> ALL (spared) AND oid NOT IN (SELECT role FROM cleave.shared_roles) ORDER BY 1 ON CONFLICT DO NOTHING;
+    SELECT CASE WHEN key IS NULL THEN format('SELECT cleave.retire_role(%s)', role) ELSE format('ALTER ROLE %I RENAME TO %I', rolname, key) END
+    FROM cleave.shared_roles JOIN pg_roles ON oid = role LEFT JOIN jsonb_each_text(first) ON value::oid = in_first
+    WHERE to_regrole(quote_ident(key)) IS NULL AND rolname <> current_user AND role >= 16384;
 $$;
 
--- A role that owns something here, or has a privilege, cannot be dropped. That includes one which the first store has renamed.
+-- A role that owns something here, or has a privilege, cannot be dropped. It then gives its name up, so that no later role gets those.
 CREATE FUNCTION cleave.retire_role(gone oid) RETURNS void LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
 BEGIN
     DELETE FROM cleave.shared_roles WHERE role = gone;
     BEGIN
         EXECUTE 'DROP ROLE ' || gone::regrole;
     EXCEPTION WHEN dependent_objects_still_exist THEN
-        EXECUTE format('ALTER ROLE %s NOLOGIN', gone::regrole);
+        EXECUTE format('ALTER ROLE %s NOLOGIN; ALTER ROLE %1$s RENAME TO %2$I', gone::regrole, format('dropped_%s_%s', gone, pg_get_userbyid(gone)));
     END;
 END $$;
 REVOKE ALL ON FUNCTION cleave.note_shared_roles, cleave.retire_role FROM PUBLIC;

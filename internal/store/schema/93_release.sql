@@ -29,7 +29,7 @@ CREATE FUNCTION cleave.borrower_of(doomed oid[]) RETURNS text LANGUAGE sql SET s
         SELECT '(?<![.\w$"])(?:' || string_agg(format('(?:"?%s"?\.)?"?%s"?', regexp_replace(nspname, '\W', '\\\&', 'g'), regexp_replace(relname, '\W', '\\\&', 'g')), '|') || ')(?![\w$])'
         FROM pg_class c JOIN pg_namespace n ON n.oid = relnamespace WHERE c.oid = ANY (doomed) AND relkind <> 'S')
     SELECT min('function ' || p.oid::regprocedure) FROM pg_proc p, tables, regexp_replace(prosrc, '(''[^'']*'')|--[^\n]*|/\*(?:[^*]|\*(?!/))*\*/', '\1 ', 'g') code,
-        regexp_replace(code, concat_ws('|', named || '(?:\.[\w$"]+\s*%\s*|\s*%\s*row)type', '::\s*' || named,
+        regexp_replace(code, concat_ws('|', named || '(?:\.[\w$"]+\s*%\s*|\s*%\s*row)type', '::\s*' || named, '\mas\s+' || named || '(?=\s*[)[])',
         '(?:declare|;)\s*(?!truncate|lock|analy|return|table)[\w$"]+\s+(?:constant\s+)?' || named || '(?=\s*(?:[;:=[]|default|not))'), '', 'gi') rest
     WHERE p.oid >= 16384 AND pronamespace <> 'cleave'::regnamespace AND rest <> code
         AND NOT EXISTS (SELECT FROM pg_depend WHERE (classid, objid, deptype) = (p.tableoid, p.oid, 'e'))

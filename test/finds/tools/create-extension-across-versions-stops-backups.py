@@ -12,9 +12,11 @@ from rig import CONTROL, PORT, connect, verdict
 
 with server(PORT + 198) as url, adopted(newer_bin()) as c:
     connect(url).execute("CREATE ROLE web; CREATE TABLE orders (id int PRIMARY KEY); ALTER DEFAULT PRIVILEGES GRANT EXECUTE ON FUNCTIONS TO web")
+    connect(url).execute("ALTER DEFAULT PRIVILEGES REVOKE EXECUTE ON FUNCTIONS FROM PUBLIC")
     c.init(url)
     c.run()
     c.split("orders", "orders", "s1")
     connect(c.router()).execute(f"CREATE EXTENSION {'unaccent' if CONTROL else 'fuzzystrmatch'}")
     done = c("backup", c.dir / "b.sql", check=False)
+    done = done if done.returncode else c("reconcile", check=False)
     verdict(done.returncode == 0, done.stderr)

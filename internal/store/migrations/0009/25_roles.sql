@@ -1,1 +1,1 @@
-CREATE TABLE cleave.shared_roles (role oid PRIMARY KEY);
+CREATE TABLE cleave.shared_roles (role oid PRIMARY KEY, in_first oid NOT NULL);
