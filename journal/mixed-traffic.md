@@ -29,6 +29,6 @@ The second run fell up to 2.04 s behind its schedule, so that is about the most 
 
 | Suspicion | Run | Result |
 | --- | --- | --- |
-| A migration | | [It now costs other tables less.](bugs/migration-stalls-a-busy-machine.md) |
+| A migration | | [It costs other tables less, and still stalls a busy machine.](bugs/migration-stalls-a-busy-machine.md) |
 | A primary's clock jumps | `shop chaos --sale --rate 200 --rounds 8 --seed 110 --pairs 0 --targets primary --faults clock-jump` | The longest stall was 0.71 s. Those over 2 s came of [an old password](bugs/standbys-reconnect-with-the-old-secret.md). |
 | Writers beside an overloaded sale (N73) | 100 updates a second in the orders' store, beside 800 clients that never pause, batched and then as holders | None failed. The slowest took 0.46 s on ten cores, and 1.65 s on four that the sale filled. |

@@ -6,5 +6,5 @@
 - **Fix:** Routers tell each other the size of the largest open update of a table, to a power of 4. A smaller one is rehearsed once more, against that size. While a table has deferred updates, one that must lock its row is rehearsed too.
 - **Cost:** A rehearsal for each such update, until 10 s after the last large order or deferred update.
 - **Still open:** A transaction that already has a hot row cannot wait, since the open orders may need that row to commit (`test/finds/hot/holder-takes-an-open-orders-stock.py`).
-  Only its first lock could, and then every `FOR UPDATE` would wait 350 ms and for the slowest shopper. An amount that is no integer counts as 1.
+  Only its first lock could, and then every `FOR UPDATE` would wait 350 ms and for the slowest shopper. An outside test added a transaction that has run `SET` or written that store, whose update is not rehearsed. An amount that is no integer counts as 1.
 - **Test:** `test/finds/hot/large-order-loses-its-stock-to-small-ones.py` and `last-buyer-passes-an-open-order.py`.

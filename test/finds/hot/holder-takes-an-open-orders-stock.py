@@ -1,6 +1,6 @@
 #!/usr/bin/python3
 # Expected to fail.
-"""An order that was told `UPDATE 1` is placed, also if the rest is wanted by a transaction that has locked a hot row before."""
+"""An order that was told `UPDATE 1` is placed, also if the rest is wanted by a transaction that has locked a hot row, written its store or run SET."""
 from crowd import STOCK, Client, compare, run
 
 TAKE = "UPDATE stock SET qty = qty - {1} WHERE id = {0} AND qty >= {1}".format
@@ -17,7 +17,9 @@ def case(first: str):
     return play
 
 
-compare(STOCK + "INSERT INTO stock VALUES (2, 5)", {
+compare(STOCK + "INSERT INTO stock VALUES (2, 5); CREATE TABLE log (n int)", {
     "FOR UPDATE first": case("SELECT qty FROM stock WHERE id = 1 FOR UPDATE"),
     "second in its basket": case(TAKE(2, 1)),
+    "after SET": case("SET lock_timeout = '20s'"),
+    "after a write": case("INSERT INTO log SELECT 1"),
 }, defers=True)
