@@ -9,12 +9,17 @@ import (
 // others is what a statement asks about other sessions. Only the first store has their advisory locks and their process ids.
 type others struct {
 	locks, keys bool // it reads pg_locks, and names the columns that tell which advisory lock a row is
-	activity    bool // its own text reads pg_stat_activity
+	activity    bool // it reads pg_stat_activity, or pg_locks in a query whose columns are not known
 }
 
 func (o *others) noteRelation(s scope, r *catalog.Relation) {
 	o.locks = o.locks || r.Name == "pg_locks"
-	o.activity = o.activity || r.Name == "pg_stat_activity" && s.own && !s.stored
+	o.activity = o.activity || r.Name == "pg_stat_activity" || r.Name == "pg_locks" && s.stored
+}
+
+func (o *others) noteCall(function string) {
+	o.locks = o.locks || function == "pg_lock_status"
+	o.activity = o.activity || function == "pg_lock_status" || function == "pg_stat_get_activity"
 }
 
 func (o *others) noteColumn(name string) { o.keys = o.keys || name == "objid" || name == "classid" }

@@ -253,6 +253,7 @@ func (a *analysis) stateInRelation(s scope, r *catalog.Relation) {
 func (a *analysis) stateInCall(s scope, function string, first *pg.Node) {
 	l, own := &a.plan.State, s.own && !s.stored
 	a.numbersInCall(s, function, first)
+	a.others.noteCall(function)
 	switch function {
 	case "setseed":
 		l.Seeds = true
