@@ -7,7 +7,7 @@ import sys
 sys.dont_write_bytecode = True
 sys.path.insert(0, str(pathlib.Path(__file__).resolve().parents[1]))
 from opskit import own_file, release
-from rig import CONTROL, answer, cluster, connect, verdict
+from rig import CONTROL, cluster, connect, verdict
 
 DECLARED = f"\n    -- who bought it\n    buyer {'orders' if CONTROL else 'customer'}"
 with cluster(nodes=1, routers=1) as c:
@@ -15,9 +15,6 @@ with cluster(nodes=1, routers=1) as c:
         CREATE FUNCTION tidy() RETURNS trigger LANGUAGE plpgsql AS $$ DECLARE {DECLARED}; BEGIN RETURN NEW; END $$;
         CREATE TRIGGER tidy BEFORE INSERT ON orders FOR EACH ROW EXECUTE FUNCTION tidy()""")
     c.split("orders", "orders", "s1")
-    direct = c.primary("s1")["dsn"]
-    assert answer(connect(c.routers()[0]), "INSERT INTO orders DEFAULT VALUES") == "INSERT 0 1"
     with own_file(c, "s1") as theirs:
-        refusal = release(c, theirs)
-        after = answer(connect(direct), "INSERT INTO orders DEFAULT VALUES")
-    verdict(after == "INSERT 0 1", f"the release {'was refused' if refusal else 'succeeded'}, and an insert then gave {after}")
+        refusal = release(c, theirs) or ""
+    verdict(("tidy()" in refusal) != CONTROL, f"the refusal was {refusal!r}")
