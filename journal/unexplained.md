@@ -25,3 +25,4 @@ These rows of the list of known bugs are neither fixed nor disproved.
 | New | In `TestOverlappingFaults`, a sender that began as its machine was killed outlived it. | The test listed the processes once. It now stops them until the list is whole, and then kills them. Not reproduced, and why that sender missed its postmaster's death is not known. |
 | N94 | `TestEveryPairOfOperationsAtOnce` failed once, and its reason was not kept. | Not traced. It passed six times in a row on three saturated cores, and in the whole suite. |
 | New | In three minutes of the outside audit at 716f633e, which found no anomaly, three writes took over 2 s in a fault, on a busy machine. | Not traced. Its one `42703` [has been fixed](bugs/pipelined-insert-names-a-dropped-column.md). |
+| New | The generated comparison ran 160 new seeds of schemas and 40 of scattered ones, between 910000 and 910199, on PostgreSQL 15 and 18 and three saturated cores. In scattered seed 910041, on 18, one client lost its connection at an `UPDATE`. In 910086, on 15, a table never became hot. | Neither is traced. The first passed when it was run again on a later build; the second was not repeated. Seed 910088 found [a wrong answer](bugs/join-misses-a-domains-unnamed-operator.md). The other differences are the test's own: it does not expect the refusal of an application's `now()` once an earlier seed has split the cluster, and 910143 compares a time inside JSON. 910092 set two stores' sequences in one statement, and no longer does. |

@@ -5,6 +5,6 @@
 - **Cause.** All DDL writes the one row of `cleave.catalog`, after it has taken its own locks.
 - **Fix.** It first waits until that row is free.
 - **Not chosen.** Keeping the row from then on, which deadlocks with a writer of the table that goes on to run DDL.
-- **Left.** Long DDL can still take the row between the two. And the wait itself stays: `open-ddl-holds-up-all-other-ddl.py` is expected to fail. Nothing was tried for it, since every check of a plan rests on one order of versions.
+- **Left.** Long DDL can still take the row between the two. And [the wait itself stays](open-ddl-holds-up-all-other-ddl.md).
 - **Test.** `test/finds/sql/quick-migration-locks-its-table-behind-other-ddl.py`.
 - **Cost.** None.
