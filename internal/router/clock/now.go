@@ -331,7 +331,7 @@ func (c *Clock) chooseClock(r *state.Request) error {
 	likely := (moving || len(c.Tx.View.Owners) > 1) && (left > firstGuesses || left > 0 && !c.late)
 	if likely {
 		c.habit.left.Add(-1)
-	} else if at = nil; !c.late && !r.Alone && len(foreseen) > 0 {
+	} else if at = nil; !c.late && !r.Alone && slices.Contains(foreseen, c.Stores.First()) {
 		at = foreseen[0]
 	}
 	switch {

@@ -51,10 +51,10 @@ func (c *Clock) reserveAhead() {
 		stores = slices.Insert(stores, 0, c.lateFor)
 	}
 	c.reserveAll(stores)
-	for i, at := range stores {
+	for _, at := range stores {
 		switch p := c.Tx.Participant(at); {
 		case p.Conn() == nil || p == c.from || c.Tx.Isolation == txn.Serializable:
-		case i == 0 && c.from == nil:
+		case c.from == nil && (at == c.lateFor || at.Index == 0):
 			c.from, c.ahead = p, true
 		default:
 			c.spares = append(c.spares, p)

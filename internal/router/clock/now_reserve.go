@@ -18,7 +18,7 @@ import (
 // leaseCheck is how soon a wait notices that.
 const leaseCheck = 20 * time.Millisecond
 
-// foreseen returns the stores that have such code, the likeliest to be needed first. Most statements can do without a default's.
+// foreseen returns the stores that have such code, beginning with the first. Only its time is taken before the need, since far less code has that elsewhere.
 func (c *Clock) foreseen() (stores []*store.Store) {
 	v, first := c.Tx.View, c.Stores.First()
 	for _, at := range v.Owners {
@@ -26,10 +26,8 @@ func (c *Clock) foreseen() (stores []*store.Store) {
 			stores = append(stores, at)
 		}
 	}
-	if c.mayNeedOwnTime() {
+	if c.mayNeedOwnTime() || v.Analyzer.KeywordOn(c.mayBeInFirst, true) {
 		return slices.Insert(stores, 0, first)
-	} else if v.Analyzer.KeywordOn(c.mayBeInFirst, true) {
-		return append(stores, first)
 	}
 	return stores
 }

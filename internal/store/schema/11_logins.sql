@@ -19,7 +19,7 @@ BEGIN
             WHERE locktype = 'advisory' AND objsubid = 1 AND a.pid = l.pid AND rolsuper
                 AND classid::bigint << 32 | objid::bigint = cleave.pass_key(current_setting('cleave.pass', true)));
     END IF;
-    IF cleave.spared_functions() <> '{}' THEN
+    IF cleave.spared_functions() <> '{}' AND current_setting('transaction_read_only') = 'off' THEN -- or they can write nothing
         IF NOT EXISTS (SELECT FROM pg_event_trigger WHERE evtname = '~cleave_login' AND evtenabled = 'A') THEN
             RAISE feature_not_supported USING MESSAGE = 'a router cannot log in while the event trigger ~cleave_login is disabled';
         END IF;

@@ -43,8 +43,8 @@ with cluster("shared,s1", nodes=1, routers=1) as c:
         conn.execute("ROLLBACK")
 
     play("default", FIRST, "INSERT INTO near (n) SELECT 1 UNION SELECT 1 RETURNING at")
-    conn.execute("CREATE VIEW exact AS SELECT CURRENT_TIMESTAMP(6) FROM stock")
-    play("other store", "INSERT INTO near VALUES (1, now()) RETURNING at", "TABLE exact")
+    conn.execute("CREATE VIEW exact AS SELECT CURRENT_TIMESTAMP(6) AS at FROM stock")
+    play("other store", "SELECT count(*) = 0 FROM near", "SELECT clock_timestamp() - at > '150 ms' FROM exact")
     conn.execute("DROP VIEW exact;" + STAMP)
 
     others = [connect(dsn) for _ in range(12)]

@@ -1,9 +1,8 @@
 #!/usr/bin/python3
 # Expected to fail.
-"""moddatetime does not round to its column's precision, but the relay and a join's fetch do. So a flip and a reversal each change a committed stamp,
-and a join shows another than is stored. An optimistic UPDATE ... WHERE updated = $1 then misses its row.
+"""moddatetime does not round to its column's precision, but the relay and a join's fetch do. So a flip changes a committed stamp.
 
-Promises: P1 and T1. The flip did so before; the reversal and the join do since 34135af1 stopped rounding in later stores. CONTROL=1 gives the column no precision.
+Promises: P1 and T1. CONTROL=1 gives the column no precision.
 """
 from pair import pair
 from rig import CONTROL, answer
