@@ -5,6 +5,7 @@ import (
 	"cmp"
 	"maps"
 	"slices"
+	"sync"
 )
 
 // Catalog is the schema at one moment. Nothing in it changes once Load has returned.
@@ -34,7 +35,8 @@ type Catalog struct {
 	recalled  recalled
 
 	alterations     []alteration // that have led to this Schema, oldest first
-	sortedFunctions func() []*Function
+	sorting         sync.Once
+	sortedFunctions []*Function
 }
 
 type qualified struct{ schema, name string }
@@ -278,7 +280,10 @@ func (c *Catalog) Functions(path []string, schema, name string) []*Function {
 func (c *Catalog) FunctionsNamed(name string) []*Function { return c.functions[name] }
 
 // AllFunctions returns every function, by schema and name.
-func (c *Catalog) AllFunctions() []*Function { return slices.Clone(c.sortedFunctions()) }
+func (c *Catalog) AllFunctions() []*Function {
+	c.sorting.Do(func() { c.sortedFunctions = c.sortFunctions() })
+	return slices.Clone(c.sortedFunctions)
+}
 
 func (c *Catalog) sortFunctions() []*Function {
 	all := slices.Concat(slices.Collect(maps.Values(c.functions))...)

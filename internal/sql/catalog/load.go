@@ -8,7 +8,6 @@ import (
 	"fmt"
 	"slices"
 	"strings"
-	"sync"
 
 	"github.com/jackc/pgx/v5"
 )
@@ -71,7 +70,6 @@ func Decode(text []byte, earlier *Catalog) (*Catalog, error) {
 	l.linkRules()
 	l.linkDrift()
 	c.followAlterations(earlier)
-	c.sortedFunctions = sync.OnceValue(c.sortFunctions)
 	return c, nil
 }
 
