@@ -1,6 +1,7 @@
 #!/usr/bin/python3
 """A primary is lost just as it begins to push a segment. That push wakes while its successor is writing the same segment, encrypted, to two repositories.
 Both write one file. The segment must be whole in each repository once a point has been confirmed, and the point must restore."""
+import os
 import signal
 import time
 from pathlib import Path
@@ -51,11 +52,15 @@ with repository() as conf, cluster("shared", routers=1) as c:
     (folder / segment).touch()
     c.pause(old["name"])
     successors = held_push()
+    cores = os.sched_getaffinity(0)
+    for pid in 0, *successors:  # so that the push cannot run on while this script waits for a core
+        os.sched_setaffinity(pid, {max(cores)})
     while not begun():
         send(successors, signal.SIGCONT)
         time.sleep(0.005)
         send(successors, signal.SIGSTOP)
         assert Path(f"/proc/{successors[0]}").exists()
+    os.sched_setaffinity(0, cores)
     send(late, signal.SIGCONT)
     until(lambda: not having_title(late, "archive-push"))
     send(successors, signal.SIGCONT)

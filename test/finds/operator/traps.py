@@ -1,17 +1,14 @@
-"""Stops `cleave backup` at its crash points."""
-from pathlib import Path
-
+"""Stops `cleave backup` at its crash points, until SIGCONT. It keeps its lock on DDL meanwhile."""
 from archive_kit import until
 
 
 def arm(c, *points):
     c.env["CLEAVE_CRASHPOINTS"] = str(c.dir)
     for point in points:
-        (c.dir / f"backup.{point}").write_text("pause")
+        (c.dir / f"backup.{point}").write_text("wait")
 
 
 def stopped_at(c, point):
     pid = int(until(lambda: next(c.dir.glob(f"backup.{point}.*"))).suffix[1:])
     c.paused.append(pid)
-    until(lambda: "State:\tT" in Path(f"/proc/{pid}/status").read_text())
     return pid
