@@ -110,6 +110,7 @@ func TestBareNextvalIsFenced(t *testing.T) {
 	runAll(t, conn, `SELECT nextval('there_id_seq')`)
 	runAll(t, direct, `SELECT cleave.set_epoch(1, -1)`) // as a router that has slept through the fence finds it
 	require.NotEmpty(t, errorCode(t, conn, `SELECT nextval('there_id_seq')`))
+	runAll(t, direct, `SET cleave.relay = on`) // the fence refuses this read too
 	require.Equal(t, 100, number(t, direct, `SELECT last_value FROM there_id_seq`))
 }
 

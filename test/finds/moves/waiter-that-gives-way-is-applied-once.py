@@ -1,4 +1,5 @@
 #!/usr/bin/python3
+# Judges time.
 """A flip takes the waiters out of a long queue for a row. Each is applied once in the new owner, and keeps what its transaction did before."""
 import sys
 import threading
