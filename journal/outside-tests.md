@@ -94,6 +94,12 @@ Pass 13 tried d280fe04 for about 50 minutes, and pass 14 the fixes of both, for 
 | 16 | Commits and hot rows | 1 | 0 | 5 | 4 |
 | 16 | SQL and sessions | 1 | 3 | 6 | 7 |
 | 16 | Feeds, nodes and moves | 0 | 0 | 4 | 2 |
+| 17 | The core, with a record | 1 | 6 | 0 | 1 |
+| 17 | Clients and feeds | 2 | 7 | 5 | 0 |
+| 17 | The operator's tools | 7 | 4 | 5 | 2 |
+| 18 | Backups, roles and moves | 11 | 2 | 1 | 10 |
+| 18 | SQL and sessions | 0 | 2 | 5 | 3, and a part of one |
+| 18 | Commits and hot rows | 1 | 1 | 7 | 8 |
 
 The records of pass 13 had 102 faults and 81 flips, and lost no acknowledged write. One run broke the checker's rule on a ledger's order, perhaps for equal times in the checker; that is not traced.
 In pass 14, 42 flips beside migrations and nine killed primaries lost no row, and 65,000 orders under 26 faults lost nothing.
@@ -102,5 +108,9 @@ It did not try the fixes of barriers under concurrency, of unlogged tables or of
 Pass 15 tried 04ecc954 for an hour, and pass 16 its fixes, with about 25 minutes of runs and as many of reading. Neither could judge a stall, and pass 15 mostly did not ask whether an earlier fix had caused a find.
 Its record had 240,511 requests, 222 faults and 170 flips and reversals, and broke no rule on data or answers. The checker was an earlier tester's, caught five planted faults, and leaves out recovery, upgrades and access.
 On its saturated cores writes often stalled for over 2 s, once for 34 s, and four heals took over a minute. Nobody from outside has tried the repairs after 7a7672bb, beyond running their scripts again.
+
+Pass 17 tried 0af667eb for 50 minutes, and pass 18 its fixes, for about 35. Two or three of the latter's finds are counted twice. Neither could judge a stall.
+The record of pass 17 had about 114,000 operations, 100 faults and 89 flips and reversals, a part of it on PostgreSQL 18. It broke no rule on data or answers, and six restored points were each one moment. Its checker caught 14 planted faults.
+On its saturated cores writes stalled for up to 18 s. In another run a listener that was cut off three times missed 22 notifications, which is not traced. The repairs that followed pass 18 have had no new tester.
 
 **Every pass found new bugs, so more are to be expected.** No record of 500 faults has been made after the last fix. Nobody has tried monotonic clocks that drift.

@@ -117,3 +117,40 @@ Another model read these in the same way. Each rejected claim has been withdrawn
 A third model read the changes up to c60b9364. It accepted those to `cancel-is-missed-while-a-join-fetches`, `new-triggers-setting-is-lost-…` and the recorded traffic. It had a deadline and an ordering put back in two new scripts.
 It rejected giving `TestPeakDay` six cores by renewing its recorded time alone, and that was undone. A fourth, told of that and given [the trace](bugs/migration-stalls-a-busy-machine.md), accepted eight cores for all such tests.
 Its conditions are that the stall stays open, gets an expected failure, and is still run on five cores.
+
+## From 0af667eb to c1ddd442
+
+A model that wrote none of these changes read them. Nothing was run.
+
+### Tests
+
+| Change | Verdict |
+| --- | --- |
+| `core/crowd-loses-the-first-stores-time`, "other store" | **Weakened** by c1ddd442. It demanded the transaction's `now()`, and now reads none first. The old case has no expected failure. |
+| `operator/backup-deadlocks-with-its-own-pg-dump` | **Rejected as a replacement.** The forced race is good, but the old test was not wrong. Only its steady `TRUNCATE`s show a backup that starves. |
+| The outside `serializable-that-begins-beside-a-hung-store-fails` and `serializable-with-set-local-…` | **Not adopted.** Both failed at 6205a9b1, and `txn/serializable.go` has not changed since. |
+| The outside `moddatetime-differs-after-a-move` | **Lost a case,** the rounding in a later store. The expected failure shows only a flip's. |
+| `TestOneNowInEveryStore` | Stricter in its outcome. But its pause grew from 300 ms to 2 s, and a time 1.7 s late passes. |
+| `TestAFlipDuringABackupNeverSpoilsIt`, the crash point's `wait` | Accepted. The test was wrong: a paused backup loses its lock after 5 s, by design. The assertions are the same. |
+| `backup-holds-up-work-…`, `TestAProcedureFromBeforeTheFence…`, `quirks.txt`, `teams-code-…`, the list of public functions | As strict. Only set-up and names changed. |
+| `last-buyer-passes-an-open-order`; the test of guessing in a crowd | Accepted. Two cases moved to an expected failure, and the guess is gone. |
+| The outside `dynamic-analyze-…`, `release-misses-…` and `backup-lets-direct-ddl-…`; longer deadlines in five others | Accepted. A refusal is the fix, and those bugs did not end with time. |
+| All other edits | As strict, or stricter. |
+| `backup-deadlocks-…`, `waiter-that-gives-way-…`, `crowd-loses-…`, `old-push-wakes-…`, `commit-gets-a-statement-timeout` | **Could fail by chance.** In order: a pause of over 5 s loses the lock on DDL; a flip under load can give up; a reserve can be skipped; a push can end within one slice; a cold insert has 2 s. |
+
+### Claims
+
+| Claim | Verdict |
+| --- | --- |
+| A direct cancel loses a savepoint, "as on one PostgreSQL" | **Rejected.** The script's `SAVEPOINT` was acknowledged, so there `ROLLBACK TO` would work. Only the error's code has changed. |
+| N6, a failover loses a directly read slot | **Rejected again** for 17 and later. There is no new proof. |
+| The carried feed that never caught up | **Open.** The journal says that its cause is not shown. |
+| N73, writers beside an overloaded sale; a copy larger than memory | **Open.** The first only failed to recur, and the second was not run again. |
+| P5 with one fault, in mixed traffic and at scale | **Open,** as `guarantees.md` says. |
+| An upgrade's cut-off, self-signed `http` certificates, an unreadable `pg_hba.conf`, a restore's room for its log | **Open.** None has a fix or a proof. |
+| Cascades' `40001` and `40P01`; a spoiled encrypted segment; keys from a JSON column; flips beside a row's queue or new functions; a procedure's time; `RESET`; `set_config` | **Fixed in part.** The journal or the manual names cases that are left, and the known issues do not. |
+| A dynamic `ANALYZE` | **Fixed in part.** One whose text comes from a row still does nothing, silently. |
+| N9, an unchecked change | Unproved. Thirteen migrations pass, but the flip still does not wait. It was only suspected. |
+| N18, N30, N33, N47, a reader that adds no slot | Accepted, as before. |
+| A refreshed subscription; a clock's jump; two faults at once | Accepted. The first gets an error, the second has a cause and a test, and P5 does not cover the third. |
+| The other deleted issues | Fixed with a test, or listed again with an expected failure. |

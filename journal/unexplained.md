@@ -16,7 +16,7 @@ These rows of the list of known bugs are neither fixed nor disproved.
 | New | A cut that healed just as the election began gave a stall of 2.01 s, in a flip on a saturated machine. | Read, and not changed. The log that then arrives may renew a lease, so the wait for leases must start again. |
 | New | A backend that ignores `SIGTERM` should hold up a store with unlogged tables for up to 30 s, when its primary is stopped. Before, those tables were emptied after a stall of 1 s. | Read, and not reproduced. It is kept as [the price of the rows](unlogged.md). |
 | New | A stopping primary that wins its own election, because a standby is slow just then, leaves without handing over its unlogged tables. | Read, and not reproduced. |
-| New | `TestAFlipDuringABackupNeverSpoilsIt` failed once, and `TestExternalStoresUnderAFlashSale` found no free connection, with three clusters on three cores. | The first one's error was not kept, and four more runs passed. By reading, its paused backup loses the lock on DDL if the flip takes over 5 s. |
+| New | `TestAFlipDuringABackupNeverSpoilsIt` failed once, and `TestExternalStoresUnderAFlashSale` found no free connection, with three clusters on three cores. | The first failed again on saturated cores, and was the test's fault: its paused backup lost the lock on DDL, with `57P05`, since the flip took over 5 s. It now stops one goroutine, and not the process. The second is the backlog of the first row. |
 | New | `TestPowerLoss` stalled for 2,063 ms after a primary's power loss, in one of four runs on eight cores, five of them busy. | Not traced, and its logs were not kept. It used to have the whole machine, so the busiest tests that judge time now get half of it. That is not shown to be the cause. |
 | New | In `core/work-that-outlasts-a-hand-over`, the case of a snapshot got `40001` in one of 16 runs on saturated cores. | The test's fault. Its backend had planned anew, and was rightly refused. With the cases started together that happened in 2 of 13 runs of twelve copies, and one at a time in none of 24. |
 | New | Two orders of 5,086 got `40001` at `COMMIT` during a reversal, and a sale day failed 1-3 of 7,400, both on four saturated cores. | The first was [a probe's bad value](bugs/bad-value-fails-later-orders.md). For the second, a ticket's patience of 1 s is the likely cause. |
@@ -26,3 +26,5 @@ These rows of the list of known bugs are neither fixed nor disproved.
 | N94 | `TestEveryPairOfOperationsAtOnce` failed once, and its reason was not kept. | Not traced. It passed six times in a row on three saturated cores, and in the whole suite. |
 | New | In three minutes of the outside audit at 716f633e, which found no anomaly, three writes took over 2 s in a fault, on a busy machine. | Not traced. Its one `42703` [has been fixed](bugs/pipelined-insert-names-a-dropped-column.md). |
 | New | The generated comparison ran 160 new seeds of schemas and 40 of scattered ones, between 910000 and 910199, on PostgreSQL 15 and 18 and three saturated cores. In scattered seed 910041, on 18, one client lost its connection at an `UPDATE`. In 910086, on 15, a table never became hot. | Neither is traced. The first passed when it was run again on a later build; the second was not repeated. Seed 910088 found [a wrong answer](bugs/join-misses-a-domains-unnamed-operator.md). The other differences are the test's own: it does not expect the refusal of an application's `now()` once an earlier seed has split the cluster, and 910143 compares a time inside JSON. 910092 set two stores' sequences in one statement, and no longer does. |
+| New | In 200 seeds of the comparison of schemas, on saturated cores, 910041 lost a connection, and in 910086 a table never became hot. | Not traced. The first passed when it was run again. |
+| New | One of 99,669 transactions in [the mix](mixed-traffic.md) was told that its store did not own the group. | Not traced. |
