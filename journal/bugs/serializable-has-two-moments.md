@@ -8,3 +8,4 @@
 - **Cost.** A cut, and a connection to each of those stores, as at `REPEATABLE READ`. It was not measured.
 - **What failed.** At first a commit waited for a store that it had not used, and a slow cut closed the other stores to the transaction: `serializable-fails-with-a-store-that-it-never-used.py`, `serializable-waits-for-other-stores-writers.py`.
   An unused store now gets 250 ms. After 2.5 s with no cut the snapshots are taken apart, and only a key's check gets `40001`.
+  That holds after `SET LOCAL` too, and a store that gives no connection is done without, after 5 s: `serializable-with-set-local-fails-beside-a-slow-commit.py`, `serializable-that-begins-beside-a-hung-store-fails.py`.

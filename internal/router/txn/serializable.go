@@ -46,10 +46,20 @@ func (tx *Tx) snapshotOthers(p *Participant) error {
 		return nil
 	}
 	tx.cluster.stores.WakeAll()
-	if others = slices.DeleteFunc(others, tx.misses); len(others) > 0 && (!readOnly || !deferrable) {
+	if others = slices.DeleteFunc(others, tx.doesWithout); len(others) > 0 && (!readOnly || !deferrable) {
 		return tx.snapshotWith(p, others, restartable)
 	}
 	return tx.snapshotApart(p, others) // it may wait for the very commits that a cut holds
+}
+
+// doesWithout is misses for a store that the transaction may never need, so one that gives no connection counts too.
+func (tx *Tx) doesWithout(at *store.Store) bool {
+	p := tx.Participant(at)
+	if !tx.misses(at) && !p.begun && tx.Connect(p) != nil {
+		tx.Release(p)
+		p.missed = true
+	}
+	return p.missed
 }
 
 // snapshotApart takes the other stores' snapshots with no cut. Any one of them can serve, but no key between two.
@@ -89,11 +99,11 @@ func (tx *Tx) snapshotWith(p *Participant, others []*store.Store, restartable bo
 	defer cancel()
 	all := slices.Concat(others, []*store.Store{p.Store})
 	switch err := tx.snapshotTogether(ctx, all, restartable); {
-	case errors.Is(err, errCutIsSlow) && restartable: // it may never check a key
-		tx.DropAll(tx.participants)
+	case errors.Is(err, errCutIsSlow): // it may never check a key
+		if restartable {
+			tx.DropAll(tx.participants)
+		}
 		return tx.snapshotApart(p, others)
-	case errors.Is(err, errCutIsSlow):
-		return ErrMomentGone
 	case err != nil:
 		return err
 	default:

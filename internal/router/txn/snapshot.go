@@ -102,7 +102,7 @@ func (tx *Tx) snapshotTogether(ctx context.Context, stores []*store.Store, resta
 		return tx.snapshot(participants)
 	}
 	taken := false
-	return tx.cluster.cutter.Do(ctx, tables, func(context.Context) error {
+	err := tx.cluster.cutter.Do(ctx, tables, func(context.Context) error {
 		if taken && !restartable {
 			return ErrMomentGone
 		}
@@ -111,6 +111,10 @@ func (tx *Tx) snapshotTogether(ctx context.Context, stores []*store.Store, resta
 		}
 		return tx.snapshot(participants)
 	})
+	if errors.Is(err, errCutIsSlow) && taken && !restartable {
+		return ErrMomentGone
+	}
+	return err
 }
 
 // misses says whether a store is down. It is then closed to the transaction, since a later snapshot would show another moment.

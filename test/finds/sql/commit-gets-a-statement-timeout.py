@@ -13,8 +13,8 @@ from rig import CONTROL, answer
 with pair("CREATE TABLE users (id int PRIMARY KEY); INSERT INTO users VALUES (1); CREATE TABLE a_t (id int PRIMARY KEY, u int REFERENCES users INITIALLY DEFERRED)", s2="") as p:
     answers = []
     for conn, migration in zip((p.ours, p.theirs), p.connect()):
-        conn.execute(f"SET statement_timeout = {0 if CONTROL else 2000}")
         conn.execute("BEGIN; INSERT INTO a_t VALUES (1, 1)")
+        conn.execute(f"SET statement_timeout = {0 if CONTROL else 2000}")
         migration.execute("BEGIN; ALTER TABLE users ADD name text")
         ending = threading.Timer(6, migration.execute, ["ROLLBACK"])
         ending.start()
