@@ -18,7 +18,8 @@ import (
 
 var (
 	// Most of these check the 2 s promise under load, which even one plain PostgreSQL misses when it is starved of CPU.
-	judgesTime = regexp.MustCompile(`^(test/e2e:|internal/ops/dev(/delay)?:Test.*RoundTrip|examples/shop/judge:|test/finds:TestWaits/)`)
+	judgesTime = regexp.MustCompile(`^(test/e2e:|internal/ops/dev(/delay)?:Test.*RoundTrip|examples/shop/judge:|test/finds:TestWaits/|` +
+		`internal/move/mover:TestAGroupThatIsNeverWithoutASlowWriterMoves)`)
 	// These are among them only by their package.
 	judgesNoTime = regexp.MustCompile(`^test/e2e:Test(OutsideLoopback|HidingParameters|NoSecret|AnExistingDatabase|Pgbench|Adopting|` +
 		`PollingNotices|RouterFindsAGroup|RouterPausedAcross|Psql|ATeamMoves|TheTutorial)`)

@@ -163,6 +163,9 @@ type querier interface {
 	Query(ctx context.Context, sql string, args ...any) (pgx.Rows, error)
 }
 
+// roleIDsSQL is null in a first store that does not know store $1. It has started empty, and lacks roles that nobody has dropped.
+const roleIDsSQL = `SELECT jsonb_object_agg(rolname, oid)::text FROM pg_roles, cleave.roll WHERE store = $1 AND rolname !~ '^(pg_|cleave_keys_)'`
+
 // standbysRolesSQL lists the roles that a store's standbys have logged in with. Those logins stay the store's own.
 const standbysRolesSQL = `SELECT DISTINCT usename::text FROM pg_stat_activity WHERE backend_type = 'walsender' AND datid IS NULL AND usename IS NOT NULL`
 
@@ -196,9 +199,9 @@ func roleChanges(ctx context.Context, from, to *store.Grant, db querier) (undo, 
 			lacking = append(lacking, s.SQL)
 		}
 	}
-	var ids string
-	if err := from.Pool.QueryRow(ctx, `SELECT jsonb_object_agg(rolname, oid)::text FROM pg_roles WHERE rolname !~ '^(pg_|cleave_keys_)'`).Scan(&ids); err != nil {
-		return nil, nil, err
+	var ids *string
+	if err := from.Pool.QueryRow(ctx, roleIDsSQL, to.Store.Name).Scan(&ids); err != nil || ids == nil {
+		return undo, lacking, err
 	}
 	rows, _ = db.Query(ctx, `SELECT cleave.note_shared_roles($1::text::jsonb, $2)`, ids, standbys)
 	gone, err := pgx.CollectRows(rows, pgx.RowTo[string])

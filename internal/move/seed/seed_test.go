@@ -157,6 +157,17 @@ func TestSeedingWaitsForARoutersDDL(t *testing.T) {
 	require.Equal(t, "late", text(t, second, `SELECT 'late'::regclass::text`))
 }
 
+func TestAFirstStoreThatStartsEmptyDropsNoRole(t *testing.T) {
+	c, stores, first, second := start(t)
+	exec(t, first, `CREATE ROLE leaver; CREATE ROLE stayer`)
+	require.NoError(t, seed.Store(t.Context(), c, stores, stores.All()[1]))
+	for _, change := range []string{`SELECT`, `DROP ROLE leaver`, `DROP ROLE stayer; DELETE FROM cleave.roll`} {
+		exec(t, first, change)
+		require.NoError(t, seed.Roles(t.Context(), stores, stores.All()[1]))
+	}
+	require.Equal(t, "stayer", text(t, second, `SELECT concat(to_regrole('leaver'), to_regrole('stayer'))`))
+}
+
 func TestSeedingGivesWayToARoutersDDL(t *testing.T) {
 	c, stores, first, second := start(t)
 	require.NoError(t, seed.Roles(t.Context(), stores, stores.All()[1]))

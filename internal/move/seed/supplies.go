@@ -6,6 +6,7 @@ const suppliesSQL = `
 	SELECT o.name, member, common, (SELECT quote_ident(rolname) FROM pg_roles r WHERE r.oid = owner AND NOT rolsuper) AS ordinary_owner, (
 		SELECT concat_ws(' ', CASE WHEN probin IS NULL THEN md5(cleave.unshared(prosrc)) END, proconfig, prosecdef, provolatile, proisstrict, proleakproof)
 		FROM pg_proc f WHERE member AND (f.tableoid, f.oid) = (class, o.oid) AND proname !~ 'postgis.*(scripts|version)' -- which name their build
+			AND proname <> 'moddatetime' -- see cleave.share_moddatetime
 	) AS code, CASE WHEN acl IS NULL THEN '{}' ELSE ARRAY(
 		SELECT DISTINCT format('GRANT %s ON %s TO %I%s', privilege_type, o.name, rolname, CASE WHEN is_grantable THEN ' WITH GRANT OPTION' END)
 		FROM aclexplode(nullif(acl, '{}')) JOIN pg_roles r ON r.oid = grantee
