@@ -169,8 +169,8 @@ func (m moment) takeAlike(ctx context.Context, stores *store.Set) error {
 	return m.requireAlike(ctx, stores)
 }
 
-// versionSQL changes with all DDL.
-const versionSQL = `SELECT concat((SELECT version FROM cleave.catalog), ' ', count(*), ' ', max(at)) FROM cleave.strays`
+// versionSQL changes with a direct client's DDL. In a split database the catalog's version also rises without any.
+const versionSQL = `SELECT concat((SELECT version FROM cleave.catalog WHERE NOT cleave.is_split()), ' ', count(*), ' ', extract(epoch FROM max(at))) FROM cleave.strays`
 
 func (m moment) versions(ctx context.Context) (_ []string, err error) {
 	versions := make([]string, len(m))

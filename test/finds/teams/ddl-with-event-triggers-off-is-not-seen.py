@@ -38,7 +38,12 @@ with cluster(nodes=1) as c:
         if answer(client, "SELECT current_setting('app.last', true), count(*) FROM visits")[0][0] != "calls":
             wrong.append("the trigger that was enabled")
 
-    drop = (lambda conn, ddl: conn.execute(ddl)) if CONTROL else unwatched
+    def drop(conn, ddl):
+        if CONTROL:
+            return conn.execute(ddl)
+        unwatched(conn, ddl)
+        conn.execute("DELETE FROM cleave.strays")  # or statements would wait for a coordinator's survey
+
     for conn in admin.values():
         conn.execute("SET event_triggers = on")
     stop(c, "coordinator-1", "coordinator-2")
