@@ -16,7 +16,7 @@ const includingDefaults = 1 << 3 // PostgreSQL's CREATE_TABLE_LIKE_DEFAULTS
 // Later statements name only that relation, which is in no catalog.
 func (m *move) judgeDefinition(seen traffic.Seen) Finding {
 	s, revived := m.revive(seen.Pattern)
-	if !revived || m.target.Index == 0 || !m.reachesGroup(m.definedBy(s), nil) {
+	if !revived || m.target.Index == 0 || seen.Count < habitual || !m.reachesGroup(m.definedBy(s), nil) {
 		return Finding{}
 	}
 	return Finding{
