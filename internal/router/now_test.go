@@ -162,10 +162,14 @@ func TestOneNowInEveryStore(t *testing.T) {
 		require.Equal(t, sqlstate.Retry, c.routedCode(late...))
 		require.Empty(t, c.routedCode(late...))
 		require.Equal(t, sqlstate.Unsupported, c.routedCode(`BEGIN; SELECT c_own(0)`, `SELECT b_own(0)`))
+		direct := pgtest.Connect(t, c.StoreDSN("c"))
+		moment := func() string { return "'" + time.Now().Format(time.RFC3339Nano) + "'" }
 		for range 2 { // a time from after the pause would divide by zero
+			before := moment()
 			require.Empty(t, c.routedCode(`BEGIN`))
-			time.Sleep(2 * time.Second)
-			require.Empty(t, c.routedCode(`SELECT c_own(0) AS slowly, 1 / (clock_timestamp() - now() > '300 ms')::int`, `COMMIT`))
+			time.Sleep(300 * time.Millisecond)
+			awaitBackend(t, direct, `state = 'idle in transaction' AND application_name <> 'cleave' AND xact_start > `+before)
+			require.Empty(t, c.routedCode(`SELECT c_own(0) AS slowly, 1 / (now() < `+moment()+`)::int`, `COMMIT`))
 		}
 	})
 

@@ -1,6 +1,8 @@
 #!/usr/bin/python3
+# Judges time.
 """A transaction that comes late and unexpectedly to code which reads a store's own time gets the time of its BEGIN, and no 40001.
 That holds while the pool is crowded, in a sale, for a keyword in a default, and for one that no store replaces.
+The stores' leases must run throughout.
 """
 import itertools
 import pathlib
