@@ -32,3 +32,13 @@ These costs were not timed. Each bug's entry has its own.
 Both third runs had a busy host. The sales hardly show the largest cost, which is that of [one order of commits](bugs/two-stores-show-commits-in-opposite-orders.md).
 Beside six constant scanners of their rows, on three busy cores, writers made a fifth of their commits. In an outside test, `SERIALIZABLE` after `SET LOCAL` fell from 658 to 137 a second,
 and transactions that read one store and write another halved. Each is one short run, from before the last repairs.
+
+## The fixes up to 4ad20d7b
+
+| The same method | 43e2907f | 4ad20d7b |
+| --- | --- | --- |
+| A day at 500 orders/s: medians; p99s, ms | 26, 24, 23; 199, 127, 92 | 26, 22, 25; 77, 51, 57 |
+| Orders at 2,000/s: the same | 29, 28, 32; 151, 124, 165 | 32, 36, 34; 71, 130, 72 |
+| Failed | One order in the third day, whose error was not kept | None |
+
+The host was busiest in the third run of the former, and the second of the latter.

@@ -4,11 +4,11 @@ These rows of the list at 43e2907f are open, and no fix has been tried since. Ev
 
 | Rows | What | Test |
 | --- | --- | --- |
-| N45, N49, N50, N54, N77, N81, N82 | Waits and errors that the README lists | Each is expected to fail. |
-| N51, N52, N53, N59, N60, N78 | Flips at long round trips and with many routers, and waits that were seen once | None |
+| N31, N45, N49, N54, N57, N67, N70, N77, N78, N81 | Notifications' order, and waits and errors that the README lists. Some designs were weighed, and none was built. | Each is expected to fail. |
+| N52, N53, N59, N60 | Flips with many routers, and waits that were seen once | None |
 | N62, N88, N98 | Races that no test forces, and [tests that failed once](unexplained.md) | None |
 | N64, N65, N66, N73, N74, N97 | Targets of speed and size, which stay missed | |
-| N67, N72 | `40001` under overload and at faults | None |
+| N72 | `40001` at faults | None |
 | N34, N75, N91 | More bugs are likely, and no record of 500 faults follows the last fix. N91 is the same as N90. | |
 | N76, N85 | An upgrade cuts applications off, and some wrong answers have become refusals. This version does both again. | |
 
