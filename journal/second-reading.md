@@ -154,3 +154,7 @@ A model that wrote none of these changes read them. Nothing was run.
 | N18, N30, N33, N47, a reader that adds no slot | Accepted, as before. |
 | A refreshed subscription; a clock's jump; two faults at once | Accepted. The first gets an error, the second has a cause and a test, and P5 does not cover the third. |
 | The other deleted issues | Fixed with a test, or listed again with an expected failure. |
+
+The lost cases became expected failures, and the open claims are among the known issues. Another model read the changes up to 141b103c. It rejected a looser bound in `TestOneNowInEveryStore`, which was put back.
+It accepted cores of their own for the test of evictions, and the other changes of set-up, with two doubts that stand. `teams/ddl-with-event-triggers-off-…` now hides its DDL from the new guard, so no case waits for a survey.
+And `waiter-that-gives-way-…` no longer runs on saturated cores, where its flip can give up.

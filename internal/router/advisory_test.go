@@ -2,6 +2,7 @@ package router_test
 
 import (
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -57,10 +58,15 @@ func TestDrawsAreReplicatedAndDefaultsStopNothing(t *testing.T) {
 		}
 	}
 	runAll(t, direct, `SELECT pg_advisory_unlock(1)`)
-	awaitBackend(t, direct, `wait_event = 'SyncRep' AND usename = 'app'`)
-	require.Empty(t, done)
+	require.Eventually(t, func() bool { // if the pauses took a lease's time, the draw may be refused before it can wait
+		return len(done) > 0 || number(t, direct, `SELECT count(*) FROM pg_stat_activity WHERE wait_event = 'SyncRep' AND usename = 'app'`) > 0
+	}, time.Minute, 10*time.Millisecond)
+	answers := []string{sqlstate.Retry, sqlstate.OutcomeUnknown}
+	if len(done) == 0 {
+		answers = append(answers, "")
+	}
 	c.Heal()
-	require.Contains(t, []string{"", sqlstate.Retry, sqlstate.OutcomeUnknown}, sqlstate.Of(<-done))
+	require.Contains(t, answers, sqlstate.Of(<-done))
 
 	alter := `ALTER DATABASE ` + c.Config.Database
 	runAll(t, c.Connect(0), alter+` SET default_transaction_read_only = on;`+alter+` SET role = pg_monitor;`+alter+` SET quote_all_identifiers = on`)

@@ -169,7 +169,7 @@ func TestOneNowInEveryStore(t *testing.T) {
 			require.Empty(t, c.routedCode(`BEGIN`))
 			time.Sleep(300 * time.Millisecond)
 			awaitBackend(t, direct, `state = 'idle in transaction' AND application_name <> 'cleave' AND xact_start > `+before)
-			require.Empty(t, c.routedCode(`SELECT c_own(0) AS slowly, 1 / (now() < `+moment()+`)::int`, `COMMIT`))
+			require.Empty(t, c.routedCode(`SELECT c_own(0) AS slowly, 1 / (now() < least(`+moment()+`, `+before+`::timestamptz + '1.7 s'))::int`, `COMMIT`))
 		}
 	})
 
