@@ -158,3 +158,4 @@ A model that wrote none of these changes read them. Nothing was run.
 The lost cases became expected failures, and the open claims are among the known issues. Another model read the changes up to 141b103c. It rejected a looser bound in `TestOneNowInEveryStore`, which was put back.
 It accepted cores of their own for the test of evictions, and the other changes of set-up, with two doubts that stand. `teams/ddl-with-event-triggers-off-…` now hides its DDL from the new guard, so no case waits for a survey.
 And `waiter-that-gives-way-…` no longer runs on saturated cores, where its flip can give up.
+A third rejected a form of `TestDrawsAreReplicated…` that took any early refusal. The test now has the form that it asked for.

@@ -7,6 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"cleave/internal/pg/sqlstate"
+	"cleave/internal/store"
 	"cleave/internal/testkit/clustertest"
 	"cleave/internal/testkit/pgtest"
 )
@@ -45,28 +46,11 @@ func TestWorkUnderASessionLockEndsWithTheLock(t *testing.T) {
 func TestDrawsAreReplicatedAndDefaultsStopNothing(t *testing.T) {
 	t.Parallel()
 	c := clustertest.Start(t, clustertest.Options{Stores: []string{"shared"}, Nodes: 3})
-	conn, direct, primary := c.Connect(0), pgtest.Connect(t, c.StoreDSN("shared")), c.Primary("shared")
-
-	// The rollback has logged the sequence's next values, so the draw has nothing of its own to write.
-	runAll(t, conn, `CREATE SEQUENCE voucher`, `BEGIN`, `SELECT nextval('voucher')`, `ROLLBACK`)
-	runAll(t, direct, `SELECT pg_advisory_lock(1)`)
-	done := start(conn, `SELECT nextval('voucher') FROM pg_advisory_xact_lock(1)`)
-	awaitBackend(t, direct, `wait_event = 'advisory'`)
-	for _, n := range c.Config.Stores[0].Nodes {
-		if n.Name != primary.Name {
-			c.Pause(n.Name)
-		}
+	conn := c.Connect(0)
+	runAll(t, conn, `CREATE SEQUENCE voucher`)
+	for tries := 1; !drawWaitsForStandbys(t, c); tries++ {
+		require.Less(t, tries, 10, "the lease lapsed each time")
 	}
-	runAll(t, direct, `SELECT pg_advisory_unlock(1)`)
-	require.Eventually(t, func() bool { // if the pauses took a lease's time, the draw may be refused before it can wait
-		return len(done) > 0 || number(t, direct, `SELECT count(*) FROM pg_stat_activity WHERE wait_event = 'SyncRep' AND usename = 'app'`) > 0
-	}, time.Minute, 10*time.Millisecond)
-	answers := []string{sqlstate.Retry, sqlstate.OutcomeUnknown}
-	if len(done) == 0 {
-		answers = append(answers, "")
-	}
-	c.Heal()
-	require.Contains(t, answers, sqlstate.Of(<-done))
 
 	alter := `ALTER DATABASE ` + c.Config.Database
 	runAll(t, c.Connect(0), alter+` SET default_transaction_read_only = on;`+alter+` SET role = pg_monitor;`+alter+` SET quote_all_identifiers = on`)
@@ -76,4 +60,35 @@ func TestDrawsAreReplicatedAndDefaultsStopNothing(t *testing.T) {
 	require.Equal(t, "25006", errorCode(t, conn, `CREATE TABLE t ()`))
 	runAll(t, conn, `SET ROLE NONE`, `BEGIN READ WRITE`, alter+` RESET ALL`, `COMMIT`)
 	runAll(t, c.Connect(0), `CREATE TABLE t ()`)
+}
+
+// drawWaitsForStandbys is false if pausing them took so long that the primary's lease lapsed, and the draw was rightly refused.
+func drawWaitsForStandbys(t *testing.T, c *clustertest.Cluster) bool {
+	t.Helper()
+	conn, direct, primary := c.Connect(0), pgtest.Connect(t, c.StoreDSN("shared")), c.Primary("shared")
+
+	// The rollback has logged the sequence's next values, so the draw has nothing of its own to write.
+	runAll(t, conn, `BEGIN`, `SELECT nextval('voucher')`, `ROLLBACK`)
+	runAll(t, direct, `SELECT pg_advisory_lock(1)`)
+	done := start(conn, `SELECT nextval('voucher') FROM pg_advisory_xact_lock(1)`)
+	awaitBackend(t, direct, `wait_event = 'advisory'`)
+	paused := time.Now()
+	for _, n := range c.Config.Stores[0].Nodes {
+		if n.Name != primary.Name {
+			c.Pause(n.Name)
+		}
+	}
+	runAll(t, direct, `SELECT pg_advisory_unlock(1)`)
+	require.Eventually(t, func() bool {
+		return len(done) > 0 || number(t, direct, `SELECT count(*) FROM pg_stat_activity WHERE wait_event = 'SyncRep' AND usename = 'app'`) > 0
+	}, time.Minute, 10*time.Millisecond)
+	waits, answers := len(done) == 0, []string{sqlstate.Retry, sqlstate.OutcomeUnknown}
+	if waits {
+		answers = append(answers, "")
+	} else {
+		require.Greater(t, time.Since(paused), store.Lease/4, "the draw has not waited")
+	}
+	c.Heal()
+	require.Contains(t, answers, sqlstate.Of(<-done))
+	return waits
 }
