@@ -29,3 +29,4 @@ These rows of the list of known bugs are neither fixed nor disproved.
 | New | In 200 seeds of the comparison of schemas, on saturated cores, 910041 lost a connection, and in 910086 a table never became hot. | Not traced. The first passed when it was run again. |
 | New | One of 99,669 transactions in [the mix](mixed-traffic.md) was told that its store did not own the group. | Not traced. |
 | New | `TestDrawsAreReplicatedAndDefaultsStopNothing` twice found no backend waiting for its standbys, on overloaded cores. | The test's fault, and a delay of 1.5 s after its pauses forces it. The lease has then lapsed, and the draw is rightly refused. After such a refusal it now sets the fault up again, until it has seen the draw wait. |
+| New | In `clients/untried-first-copy-misses-the-flip`, the subscriber once never copied its second table. Its log was not kept. | Not reproduced. The likely cause is the test's: it allowed workers for copies just as the new subscription's worker started, and one that is starting ignores a reload. It now waits for that worker first. |
