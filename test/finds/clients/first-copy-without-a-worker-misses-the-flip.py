@@ -29,9 +29,9 @@ with plain(settings="-c wal_retrieve_retry_interval=200ms -c wal_receiver_status
         assert until(lambda: answer(subscriber, """SELECT 1 FROM pg_stat_subscription_stats WHERE sync_error_count > 0
             UNION SELECT 1 FROM pg_subscription_rel HAVING every(srsubstate = 'r')""")), "the old subscription has not tried its copy"
     subscriber.execute(sql)
+    app.execute("INSERT INTO early VALUES (5); INSERT INTO late VALUES (6)")
     # A worker that is just starting ignores a reload.
     assert until(lambda: answer(subscriber, "SELECT 1 FROM pg_stat_subscription WHERE subname <> 'search' AND pid IS NOT NULL AND latest_end_lsn IS NOT NULL"))
     allow(2)
-    app.execute("INSERT INTO early VALUES (5); INSERT INTO late VALUES (6)")
     both = "TABLE early UNION ALL TABLE late ORDER BY 1"
     verdict(until(lambda: answer(subscriber, both) == answer(app, both)), f"expected the rows 1 to 6, got {answer(subscriber, both)}")
