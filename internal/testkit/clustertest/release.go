@@ -28,6 +28,7 @@ const (
 	ReleaseOfFormat6 = "43e2907"
 	ReleaseOfFormat7 = "04ecc95"
 	ReleaseOfFormat8 = "0af667e"
+	ReleaseOfFormat9 = "f9c5100"
 )
 
 //go:embed releases
