@@ -38,6 +38,9 @@ type mailbox struct {
 func (m *mailbox) Notify(n *pgconn.Notification) {
 	m.lock.Lock()
 	defer m.lock.Unlock()
+	if m.fatal != nil { // some may be missing by now, and a client resumes from the last that it has heard
+		return
+	}
 	if m.size += len(n.Channel) + len(n.Payload) + 64; m.size > maxUndelivered {
 		m.fatal = sqlstate.Errorf(sqlstate.TooLarge, "terminating connection because too many notifications are waiting for it")
 	} else {
