@@ -1,6 +1,6 @@
 # What is still open in moves and stores, and what was tried
 
-Each of the first seven has a script that is expected to fail. [One experiment](../experiments/fence/guards_that_failed.py) has the first two attempts.
+Each bug in the table has a script that is expected to fail. [One experiment](../experiments/fence/guards_that_failed.py) has the first two attempts.
 
 | Bug | Attempt | Result |
 | --- | --- | --- |
@@ -11,11 +11,14 @@ Each of the first seven has a script that is expected to fail. [One experiment](
 | A flip waits for an open transaction that has selected from a sequence. | Read, and not changed | The router enters the group for any use of a sequence. Without that, a flip could overtake the read and fail it. Its script had been taken to show [another cause](bugs/flip-cannot-lock-a-sequence-beside-a-procedure.md), which is fixed. |
 | A reversal waits for a rewritten table (N77). | Not built | The follower could rewrite its own rows. That doubles the migration's lock, and the reversal would still wait for a comparison, which takes [a fifth to a half](backfill.md#beyond-memory) of a copy's time. |
 | A stopping primary's unlogged tables hold up all writes (N57). | Not built | To promote first and copy behind locks leaves a moment in which they are empty and unlocked. Pages that are read then stay in the buffers. |
+| A failover loses a slot that is read directly (N6). | PostgreSQL 17's `synchronized_standby_slots`, on ordinary servers | It holds back a slot, but [not the copy that a new primary would make](bugs/failover-loses-a-direct-readers-slot.md). |
+| A flip backs off beside a queue of writers that have already written the group. | None new | [They are slow writers](bugs/flip-gives-up-beside-a-queue-for-a-row.md), so the longer hold of N49 is the only way. |
+| A flip starts over while functions are replaced, if an index runs dynamic SQL. | [Following the names in the bodies](bugs/flip-starves-while-functions-are-created.md) | That cured all but dynamic SQL, which may call any function. To skip the comparison could hand over an index that misses rows. |
 
 ## Limits that are no bugs
 
-- **A failover loses a slot that is read directly**, with an error, and **a reader that does not add its new slot** hears no more of the group. [One PostgreSQL does both](feeds.md#what-changes-while-a-flip-waits).
+- **A reader that does not add its new slot** hears no more of the group, [as on one PostgreSQL](feeds.md#what-changes-while-a-flip-waits).
 - **A lagging subscription that is refreshed** skips a table that has left its publication, on one PostgreSQL too. Here it [gets an error](bugs/quick-reversal-loses-the-subscribers-rows.md).
 - **The carried feed that never caught up.** Its likely cause has now been seen, with the primary's look at the slots held back. A slot was dropped past the routers, a failover brought it back, and `cleave feeds` waited for its reader. That command names the slot, and says to drop it.
-  A drop is not in the log, so no standby can know of it. That this was the cause in that run is not shown.
+  A drop is not in the log, so no standby can know of it, and [PostgreSQL's own synchronized slots come back too](../experiments/limits/failover_slots.py). That this was the cause in that run is not shown.
 - **Writers fall behind while a table larger than memory is copied.** That was [one saturated disk](backfill.md#beyond-memory), with the kernel's cache emptied every 2 s. It was not run again, and stays among the README's limits.

@@ -14,8 +14,8 @@ These rows of the list of known bugs are neither fixed nor disproved.
 | New | `TestRouterIsReadyForAFailoverAndCostsNothingWhenIdle` once hung after its failover, on an overloaded machine. | The logs show a failover of 0.8 s and no error, and 19 more runs passed. It may have been waiting for the use of a connection that was still being warmed when its one client opened another. |
 | New | After a whole store lost power, checkouts once waited 10.6 s, although it had a primary after 4.5 s. | Not reproduced. That is the time for which a router kept a silent store's connections, which [is now 1.3 s](bugs/router-cut-off-from-one-store-keeps-its-locks.md) if no node answers. |
 | New | A cut that healed just as the election began gave a stall of 2.01 s, in a flip on a saturated machine. | Read, and not changed. The log that then arrives may renew a lease, so the wait for leases must start again. |
-| New | A backend that ignores `SIGTERM` should hold up a store with unlogged tables for up to 30 s, when its primary is stopped. Before, those tables were emptied after a stall of 1 s. | Read, and not reproduced. It is kept as [the price of the rows](unlogged.md). |
-| New | A stopping primary that wins its own election, because a standby is slow just then, leaves without handing over its unlogged tables. | Read, and not reproduced. |
+| New | A backend that ignores `SIGTERM` holds up a store with unlogged tables, when its primary is stopped. | It does, for as long as it lives, as it holds up one PostgreSQL's clean shutdown. `TestUnloggedRowsSurviveASlowShutdown` pauses one for 35 s, and finds the rows. That is [their price](unlogged.md), and the manual says how to end the wait. |
+| New | A stopping primary that wins its own election, because a standby is slow just then, leaves without handing over its unlogged tables. | It now [serves again and retries](unlogged.md). `TestUnloggedRowsOutliveTheirPrimary` pauses both standbys' receivers during the stop, and finds the rows. |
 | New | `TestAFlipDuringABackupNeverSpoilsIt` failed once, and `TestExternalStoresUnderAFlashSale` found no free connection, with three clusters on three cores. | The first failed again on saturated cores, and was the test's fault: its paused backup lost the lock on DDL, with `57P05`, since the flip took over 5 s. It now stops one goroutine, and not the process. The second is the backlog of the first row. |
 | New | `TestPowerLoss` stalled for 2,063 ms after a primary's power loss, in one of four runs on eight cores, five of them busy. | Not traced, and its logs were not kept. It used to have the whole machine, so the busiest tests that judge time now get half of it. That is not shown to be the cause. |
 | New | In `core/work-that-outlasts-a-hand-over`, the case of a snapshot got `40001` in one of 16 runs on saturated cores. | The test's fault. Its backend had planned anew, and was rightly refused. With the cases started together that happened in 2 of 13 runs of twelve copies, and one at a time in none of 24. |
@@ -29,4 +29,5 @@ These rows of the list of known bugs are neither fixed nor disproved.
 | New | In 200 seeds of the comparison of schemas, on saturated cores, 910041 lost a connection, and in 910086 a table never became hot. | Not traced. The first passed when it was run again. |
 | New | One of 99,669 transactions in [the mix](mixed-traffic.md) was told that its store did not own the group. | Not traced. |
 | New | `TestDrawsAreReplicatedAndDefaultsStopNothing` twice found no backend waiting for its standbys, on overloaded cores. | The test's fault, and a delay of 1.5 s after its pauses forces it. The lease has then lapsed, and the draw is rightly refused. After such a refusal it now sets the fault up again, until it has seen the draw wait. |
-| New | In `clients/untried-first-copy-misses-the-flip`, the subscriber once never copied its second table. Its log was not kept. | Not reproduced. The likely cause is the test's: it allowed workers for copies just as the new subscription's worker started, and one that is starting ignores a reload. It now waits for that worker first. |
+| New | In `clients/untried-first-copy-misses-the-flip`, the subscriber once never copied its second table. Its log was not kept. | The test allowed workers for copies just as the new subscription's worker started. [On two ordinary servers](../experiments/limits/starting_worker_misses_a_reload.py), 15 and 18, a worker that is held at its start misses that reload, runs, and copies nothing. The copy is not lost: the next reload starts it. The test now waits for that worker first. Without the log, that this was the cause in that run is inferred. |
+| New | In [one fault run](outside-record.md) a carried feed never caught up. Its logs were not kept. | Not reproduced by its seed. Its [likely cause](open-in-moves.md#limits-that-are-no-bugs), a dropped slot that a failover brings back, [happens on PostgreSQL too](../experiments/limits/failover_slots.py). |

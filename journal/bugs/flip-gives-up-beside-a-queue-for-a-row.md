@@ -5,7 +5,8 @@
 - **Fix.** For 10 s after a flip has backed off, a router cancels a statement that waits for a lock in the hold, if it is its transaction's first in the group. It runs that again when the group opens, from a savepoint if the transaction has done anything else in that store.
 - **Test.** `test/finds/moves/flip-gives-up-beside-a-queue-for-a-row.py` and `waiter-that-gives-way-is-applied-once.py`.
 - **Cost.** A savepoint for such statements in those 10 s, and a cancel's connection for each waiter.
-- **What is left.** A waiter that has written the group before, keeps its snapshot, or is a transaction by itself, is [a slow writer](flip-rolls-back-slow-writers.md).
+- **What is left.** A waiter that has written the group before, keeps its snapshot, or is a transaction by itself, is [a slow writer](flip-rolls-back-slow-writers.md). Its earlier write has been answered, so it cannot be taken back.
+  `flip-gives-up-beside-a-queue-of-writers.py` shows that, and is expected to fail.
 
 None of these was built:
 

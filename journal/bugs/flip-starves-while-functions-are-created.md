@@ -9,3 +9,4 @@
 - **Test:** `test/finds/fixes/flip-starves-while-functions-are-created.py`, and `TestAFunctionCastsDoubtOnlyOnTablesThatMayCallIt`.
 - **Later (N50):** A table that calls a function in SQL or PL/pgSQL was still compared after any other was made. `cleave.may_reach` now follows the names in the bodies, and takes in every function that an operator,
   a cast or anything else depends on. Only dynamic SQL or another language on the way, or a renaming, still counts for all.
+- **What is left:** `test/finds/moves/flip-starves-beside-dynamic-sql.py` has an index that runs dynamic SQL, and is expected to fail. With that function in a check, the flip went through.
