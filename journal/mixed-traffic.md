@@ -23,6 +23,8 @@ These are single runs on ten cores, which the bursts nearly or wholly filled. Th
 | 700; 1,400 | 80-95% | 6 | 99,669 | 1.80, an audit | 13 |
 
 Twelve of those got the `40001` of a snapshot that a flip has overtaken. The other was told that its store did not own the group, and its kind was not recorded.
+That is the store's wording of the same error, for a query that was routed before a flip and arrives after it. With backends paused across a flip, a `REPEATABLE READ` query got those very words with `40001`,
+and a `READ COMMITTED` one ran again in the new owner, on PostgreSQL 15 and 18.
 The second run fell up to 2.04 s behind its schedule, so that is about the most that ten cores take. The outside mix itself has not been repeated on 32 cores.
 
 ## Other stalls that were looked for

@@ -111,6 +111,6 @@ On its saturated cores writes often stalled for over 2 s, once for 34 s, and fou
 
 Pass 17 tried 0af667eb for 50 minutes, and pass 18 its fixes, for about 35. Two or three of the latter's finds are counted twice. Neither could judge a stall.
 The record of pass 17 had about 114,000 operations, 100 faults and 89 flips and reversals, a part of it on PostgreSQL 18. It broke no rule on data or answers, and six restored points were each one moment. Its checker caught 14 planted faults.
-On its saturated cores writes stalled for up to 18 s. In another run a listener that was cut off three times missed 22 notifications, which is not traced. The repairs that followed pass 18 have had no new tester.
+On its saturated cores writes stalled for up to 18 s. In another run a listener that was cut off three times missed 22 notifications, [as one does while it connects again](bugs/listener-hears-past-a-gap.md). The repairs that followed pass 18 have had no new tester.
 
 **Every pass found new bugs, so more are to be expected.** No record of 500 faults has been made after the last fix. Nobody has tried monotonic clocks that drift.

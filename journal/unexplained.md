@@ -27,7 +27,7 @@ These rows of the list of known bugs are neither fixed nor disproved.
 | New | In three minutes of the outside audit at 716f633e, which found no anomaly, three writes took over 2 s in a fault, on a busy machine. | Not traced. Its one `42703` [has been fixed](bugs/pipelined-insert-names-a-dropped-column.md). |
 | New | The generated comparison ran 160 new seeds of schemas and 40 of scattered ones, between 910000 and 910199, on PostgreSQL 15 and 18 and three saturated cores. In scattered seed 910041, on 18, one client lost its connection at an `UPDATE`. In 910086, on 15, a table never became hot. | Neither is traced. The first passed when it was run again on a later build; the second was not repeated. Seed 910088 found [a wrong answer](bugs/join-misses-a-domains-unnamed-operator.md). The other differences are the test's own: it does not expect the refusal of an application's `now()` once an earlier seed has split the cluster, and 910143 compares a time inside JSON. 910092 set two stores' sequences in one statement, and no longer does. |
 | New | In 200 seeds of the comparison of schemas, on saturated cores, 910041 lost a connection, and in 910086 a table never became hot. | Not traced. The first passed when it was run again. |
-| New | One of 99,669 transactions in [the mix](mixed-traffic.md) was told that its store did not own the group. | Not traced. |
+| New | One of 99,669 transactions in [the mix](mixed-traffic.md) was told that its store did not own the group. | A `REPEATABLE READ` query that a flip overtakes on its way gets those words with its `40001`. That was forced; the kind of this one was not recorded. |
 | New | `TestDrawsAreReplicatedAndDefaultsStopNothing` twice found no backend waiting for its standbys, on overloaded cores. | The test's fault, and a delay of 1.5 s after its pauses forces it. The lease has then lapsed, and the draw is rightly refused. After such a refusal it now sets the fault up again, until it has seen the draw wait. |
 | New | In `clients/untried-first-copy-misses-the-flip`, the subscriber once never copied its second table. Its log was not kept. | The test allowed workers for copies just as the new subscription's worker started. [On two ordinary servers](../experiments/limits/starting_worker_misses_a_reload.py), 15 and 18, a worker that is held at its start misses that reload, runs, and copies nothing. The copy is not lost: the next reload starts it. The test now waits for that worker first. Without the log, that this was the cause in that run is inferred. |
 | New | In [one fault run](outside-record.md) a carried feed never caught up. Its logs were not kept. | Not reproduced by its seed. Its [likely cause](open-in-moves.md#limits-that-are-no-bugs), a dropped slot that a failover brings back, [happens on PostgreSQL too](../experiments/limits/failover_slots.py). |

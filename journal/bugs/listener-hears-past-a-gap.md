@@ -7,3 +7,5 @@
 - **Fix.** A mailbox takes nothing once its session is to be closed.
 - **Test.** `test/finds/record/listener-hears-past-a-gap.py`.
 - **Cost.** None.
+- **The 22** were not matched to that run's record. In a like run with 16 flips, two crashes and two pauses of primaries, a listener outside any transaction was closed four times and missed 6 of 2,989.
+  Each of its connections heard an unbroken run in order, so all six fell between one connection's last notification and the next one's `LISTEN`.
