@@ -15,7 +15,7 @@ import (
 )
 
 // Format is the version of the cleave schema in a store.
-const Format = 10
+const Format = 11
 
 //go:embed schema/*.sql migrations
 var sqlFiles embed.FS

@@ -115,7 +115,11 @@ func TestReleasedClusterIsUpgradedInMidMove(t *testing.T) {
 	}
 	require.NoError(t, fresh.Dev.Down())
 
-	for format, release := range map[int]string{1: clustertest.ReleaseOfFormat1, 2: clustertest.ReleaseOfFormat2, 3: clustertest.ReleaseOfFormat3, 4: clustertest.ReleaseOfFormat4, 5: clustertest.ReleaseOfFormat5, 6: clustertest.ReleaseOfFormat6, 7: clustertest.ReleaseOfFormat7, 8: clustertest.ReleaseOfFormat8, 9: clustertest.ReleaseOfFormat9} {
+	for format, release := range map[int]string{
+		1: clustertest.ReleaseOfFormat1, 2: clustertest.ReleaseOfFormat2, 3: clustertest.ReleaseOfFormat3, 4: clustertest.ReleaseOfFormat4,
+		5: clustertest.ReleaseOfFormat5, 6: clustertest.ReleaseOfFormat6, 7: clustertest.ReleaseOfFormat7, 8: clustertest.ReleaseOfFormat8,
+		9: clustertest.ReleaseOfFormat9, 10: clustertest.ReleaseOfFormat10,
+	} {
 		t.Run(release, func(t *testing.T) {
 			t.Parallel()
 			upgradeInMidMove(t, format, clustertest.BuildRelease(t, release), options, wanted)

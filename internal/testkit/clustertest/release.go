@@ -20,15 +20,16 @@ import (
 
 // The releases whose data every later one must open. Their source is kept here, so that tests need no git history.
 const (
-	ReleaseOfFormat1 = "9a54f80"
-	ReleaseOfFormat2 = "4c74281"
-	ReleaseOfFormat3 = "13d586a"
-	ReleaseOfFormat4 = "20b8578"
-	ReleaseOfFormat5 = "ba62834"
-	ReleaseOfFormat6 = "43e2907"
-	ReleaseOfFormat7 = "04ecc95"
-	ReleaseOfFormat8 = "0af667e"
-	ReleaseOfFormat9 = "f9c5100"
+	ReleaseOfFormat1  = "9a54f80"
+	ReleaseOfFormat2  = "4c74281"
+	ReleaseOfFormat3  = "13d586a"
+	ReleaseOfFormat4  = "20b8578"
+	ReleaseOfFormat5  = "ba62834"
+	ReleaseOfFormat6  = "43e2907"
+	ReleaseOfFormat7  = "04ecc95"
+	ReleaseOfFormat8  = "0af667e"
+	ReleaseOfFormat9  = "f9c5100"
+	ReleaseOfFormat10 = "6b39bc2"
 )
 
 //go:embed releases
