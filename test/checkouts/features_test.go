@@ -8,6 +8,8 @@ import (
 	"math/rand/v2"
 	"slices"
 	"strings"
+
+	"cleave/internal/base/shortcut"
 )
 
 // trait is one way in which checkouts differ. Its first choice is the plainest.
@@ -58,6 +60,7 @@ var traits = []trait{
 type checkout struct {
 	name   string
 	chosen map[string]string // by trait
+	off    shortcut.Set      // in its clients' sessions
 }
 
 // generate leaves about half of the traits at their plainest, and most checkouts blind.
@@ -71,7 +74,11 @@ func generate(seed uint64, forced map[string]string) *checkout {
 		}
 	}
 	maps.Copy(chosen, forced)
-	return newCheckout(fmt.Sprint("seed", seed), chosen)
+	c := newCheckout(fmt.Sprint("seed", seed), chosen)
+	if c.off = shortcut.Draw(seed); c.mustNotHold() { // which is what these are for
+		c.off &^= shortcut.Deferral | shortcut.Branches | shortcut.LocalSettings
+	}
+	return c
 }
 
 // sweep returns the plainest checkout, and each that differs from it in one choice.
@@ -104,7 +111,7 @@ func parseChoices(list string) (map[string]string, error) {
 
 // newCheckout fills in the plainest choices, and changes those that would not work together on one PostgreSQL.
 func newCheckout(name string, chosen map[string]string) *checkout {
-	c := &checkout{name, map[string]string{}}
+	c := &checkout{name: name, chosen: map[string]string{}}
 	for _, t := range traits {
 		c.chosen[t.name] = t.choices[0]
 	}
@@ -212,4 +219,6 @@ func (c *checkout) features() []string {
 	return features
 }
 
-func (c *checkout) String() string { return c.name + " (" + strings.Join(c.features(), ",") + ")" }
+func (c *checkout) String() string {
+	return fmt.Sprintf("%s (%s; shortcuts off: [%s])", c.name, strings.Join(c.features(), ","), c.off)
+}

@@ -11,6 +11,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"cleave/internal/base/shortcut"
 	"cleave/internal/testkit/clustertest"
 )
 
@@ -197,17 +198,17 @@ func (d design) try(t *testing.T, cluster *clustertest.Cluster, plain string) {
 		cluster.Run("finish", d.checkout.name)
 	}
 	want := d.play(t, plain, plain, func() {})
-	compare := func(how string, beforeEach func()) {
-		for i, got := range d.play(t, cluster.DSN(0), cluster.StoreDSN("shared"), beforeEach) {
+	compare := func(how string, off shortcut.Set, beforeEach func()) {
+		for i, got := range d.play(t, clustertest.Without(off, cluster.DSN(0)), cluster.StoreDSN("shared"), beforeEach) {
 			if difference := differ(got.answers(), want[i].answers()); difference != "" {
-				t.Errorf("%s, %s: %s\n%s", how, d.transactions[i].protocol, difference, transcript(got))
+				t.Errorf("%s, %s, shortcuts off: [%s]: %s\n%s", how, d.transactions[i].protocol, off, difference, transcript(got))
 			}
 		}
 	}
-	compare("unbatched", func() {})
+	compare("unbatched", d.off, func() {})
 	assert.Zero(t, deferred(), "with no crowd")
 	heat, byCrowds := router.heater(t, cluster, "@stock", "@bin"), 0
-	compare("batched", func() {
+	compare("batched", d.off&^shortcut.Deferral, func() {
 		before := deferred()
 		heat()
 		byCrowds += deferred() - before
@@ -225,7 +226,7 @@ func TestSchemasGetOnePostgreSQLsAnswers(t *testing.T) {
 	for seed := *firstSeed; seed < *firstSeed+*seeds; seed++ {
 		random := rand.New(rand.NewPCG(seed, 0))
 		d := newDesign(fmt.Sprint("seed", seed), random, 15, mix(random, quirks)...)
-		d.split = seed%2 == 0 && !d.hasFeed()
+		d.split, d.off = seed%2 == 0 && !d.hasFeed(), shortcut.Draw(seed)
 		designs = append(designs, d)
 	}
 	cluster := clustertest.Start(t, clustertest.Options{Stores: []string{"shared", "east"}, Routers: 1, Settings: map[string]string{"wal_level": "logical"}})

@@ -13,6 +13,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"cleave/internal/base/shortcut"
 	"cleave/internal/testkit/clustertest"
 )
 
@@ -145,7 +146,7 @@ func (s *scattered) compare(how, setting string, refusals ...string) {
 		admins = append(admins, connect(dsn, "", "literals"))
 		defer admins[len(admins)-1].close()
 		for _, protocol := range protocols {
-			client := &actor{session: connect(dsn, "clerk0", protocol)}
+			client := &actor{session: connect(clustertest.Without(s.off, dsn), "clerk0", protocol)}
 			defer client.close()
 			for _, sql := range append(clerksSettings, setting) {
 				s.must(client.session, sql)
@@ -269,7 +270,9 @@ func TestScatteredSchemasGetOnePostgreSQLsAnswers(t *testing.T) {
 	for seed := *firstSeed; seed < *firstSeed+*seeds; seed++ {
 		random := rand.New(rand.NewPCG(seed, 1))
 		d := newDesign(fmt.Sprint("seed", seed), random, 4, mix(random, quirks)...)
+		d.off = shortcut.Draw(seed)
 		t.Run(d.quirk.name, func(t *testing.T) {
+			t.Logf("shortcuts off: [%s]", d.off)
 			(&scattered{design: d, t: t, random: random, cluster: cluster, plain: plain, counts: counts}).try()
 		})
 	}

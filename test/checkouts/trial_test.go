@@ -11,6 +11,8 @@ import (
 	"time"
 
 	"github.com/jackc/pgx/v5/pgconn"
+
+	"cleave/internal/testkit/clustertest"
 )
 
 // The properties.
@@ -73,7 +75,7 @@ func (s *site) open(n int, role string) *session {
 	if role == "" {
 		role = s.pick("role", "", map[string]string{"clerk": "clerk0", "policy": "clerk0", "many": fmt.Sprint("clerk", n%3)})
 	}
-	opened := connect(s.dsns[n%len(s.dsns)], role, s.chosen["protocol"])
+	opened := connect(clustertest.Without(s.off, s.dsns[n%len(s.dsns)]), role, s.chosen["protocol"])
 	if s.is("settings", "session") {
 		opened.run(fmt.Sprintf("SET shop.tenant = 'client%d'", n))
 		opened.run("SET TIME ZONE 'Pacific/Chatham'")

@@ -144,7 +144,7 @@ const drawsOfEachForm = 25
 
 func TestRandomForms(t *testing.T) {
 	g := &generator{Rand: rand.New(rand.NewPCG(*firstSeed, 2)), literal: true}
-	p := newPair(t, formsSchema(g))
+	p := newSeededPair(t, *firstSeed, formsSchema(g))
 	p.move("e", "east,e_*", "east")
 	p.move("w", "west,w_*,twin.*", "west")
 	viewer := p.session()

@@ -107,7 +107,7 @@ func TestRandomForeignKeys(t *testing.T) {
 			g := &generator{Rand: rand.New(rand.NewPCG(seed, 1))}
 			schema := g.keyedSchema()
 			t.Log(schema)
-			p := newPair(t, schema)
+			p := newSeededPair(t, seed, schema)
 			p.must(byIndex)
 			var tally tally
 			p.betweenFlips(g, seed, func() { p.keyedTransaction(g, &tally) })

@@ -14,6 +14,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"cleave/internal/base/shortcut"
 	"cleave/internal/pg/sqlstate"
 	"cleave/internal/testkit/clustertest"
 	"cleave/internal/testkit/pgtest"
@@ -28,6 +29,7 @@ type pair struct {
 	t             testing.TB
 	cluster       *clustertest.Cluster
 	plainDSN      string
+	off           shortcut.Set // in its routed sessions
 	routed, plain *pgconn.PgConn
 	notices       *[]string // that routed has had
 }
@@ -37,8 +39,17 @@ func newPair(t *testing.T, schema string) *pair {
 	return start(t, schema)
 }
 
-func start(t testing.TB, schema string) *pair {
-	p := &pair{t: t, cluster: clustertest.Start(t, clustertest.Options{Stores: stores, Routers: 2})}
+// newSeededPair goes without the shortcuts that its seed draws.
+func newSeededPair(t *testing.T, seed uint64, schema string) *pair {
+	t.Parallel()
+	t.Logf("shortcuts off: [%s]", shortcut.Draw(seed))
+	return startWithout(t, shortcut.Draw(seed), schema)
+}
+
+func start(t testing.TB, schema string) *pair { return startWithout(t, 0, schema) }
+
+func startWithout(t testing.TB, off shortcut.Set, schema string) *pair {
+	p := &pair{t: t, off: off, cluster: clustertest.Start(t, clustertest.Options{Stores: stores, Routers: 2})}
 	server := pgtest.Start(t)
 	admin := pgtest.Connect(t, server.DSN)
 	_, err := admin.Exec(t.Context(), `CREATE ROLE app SUPERUSER LOGIN PASSWORD 'app'`)
@@ -55,7 +66,7 @@ func start(t testing.TB, schema string) *pair {
 func (p *pair) session() *pair {
 	const options = "&timezone=UTC"
 	other := *p
-	config, err := pgconn.ParseConfig(p.cluster.DSN(0) + options)
+	config, err := pgconn.ParseConfig(clustertest.Without(p.off, p.cluster.DSN(0)) + options)
 	require.NoError(p.t, err)
 	notices := new([]string)
 	config.OnNotice = func(_ *pgconn.PgConn, n *pgconn.Notice) { *notices = append(*notices, n.Message) }

@@ -22,7 +22,7 @@ func TestRandomStatements(t *testing.T) {
 	for seed := *firstSeed; seed < *firstSeed+*seeds; seed++ {
 		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
 			g := &generator{Rand: rand.New(rand.NewPCG(seed, 0))}
-			p := newPair(t, g.schema())
+			p := newSeededPair(t, seed, g.schema())
 			if seed%2 == 0 {
 				p.must(g.roles())
 			}
@@ -37,7 +37,7 @@ func TestRandomStatements(t *testing.T) {
 
 func TestRandomStatementsOverEmptyTablesInBusyStores(t *testing.T) {
 	g := &generator{Rand: rand.New(rand.NewPCG(*firstSeed, 1))}
-	p := newPair(t, g.schema())
+	p := newSeededPair(t, *firstSeed, g.schema())
 	p.keepStoresBusy()
 	p.betweenFlips(g, *firstSeed, func() {
 		table, s := g.pick(g.relations[:tableCount]...), g.read()
@@ -54,7 +54,7 @@ func TestRandomStatementsOverEmptyTablesInBusyStores(t *testing.T) {
 
 func TestRandomStatementsThatNameOneQueryTwice(t *testing.T) {
 	g := &generator{Rand: rand.New(rand.NewPCG(*firstSeed, 2))}
-	p := newPair(t, g.schema())
+	p := newSeededPair(t, *firstSeed, g.schema())
 	p.betweenFlips(g, *firstSeed, func() {
 		w, x, y := []string{"w"}, []string{"x"}, []string{"y"}
 		p.compare(t, bound(fmt.Sprintf("WITH twice AS (%s) SELECT w.*, x.id, y.id FROM %s w JOIN twice x ON %s JOIN twice y ON %s",

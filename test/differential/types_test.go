@@ -97,7 +97,7 @@ const oddSettings = `SET array_nulls = off; SET xmloption = document; SET DateSt
 
 func TestValuesOfEveryType(t *testing.T) {
 	columns := typedColumns(t)
-	p := newPair(t, typedSchema(columns))
+	p := newSeededPair(t, *firstSeed, typedSchema(columns))
 	p.move("near", "near", "east")
 	p.move("far", "far", "west")
 	p.keepStoresBusy()

@@ -3,6 +3,7 @@ package deferral
 import (
 	"slices"
 
+	"cleave/internal/base/shortcut"
 	"cleave/internal/pg/wire"
 	"cleave/internal/router/clock"
 	"cleave/internal/router/state"
@@ -17,7 +18,7 @@ func (d *Deferral) takesAlong(p *txn.Participant, items []*deferred) bool {
 	r := d.waiting
 	if r == nil || !strategy.PlainRead(r.Plan) || !r.Only(0) || r.State.Calls || clock.MaySpellTime(r.Plan, &r.Query) || !r.EndsPipeline() || r.Portal.MaxRows > 0 ||
 		!state.ParamsFit(r) || d.Tx.KeepsSnapshot() || len(d.Pinned) > 0 || d.HasOwnObjects() || d.keys.HasPending() ||
-		len(txn.CrossedReads(p.Store.Last().State, r.Plan)) > 0 {
+		len(txn.CrossedReads(p.Store.Last().State, r.Plan)) > 0 || d.Off.Has(shortcut.ReadsWithFlush) {
 		return false
 	}
 	return !d.has(func(item *deferred) bool {

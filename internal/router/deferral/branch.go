@@ -5,6 +5,7 @@ import (
 	"slices"
 	"strconv"
 
+	"cleave/internal/base/shortcut"
 	"cleave/internal/commit/xact"
 	"cleave/internal/cross/foreignkey"
 	"cleave/internal/hot"
@@ -38,7 +39,8 @@ const (
 
 // branchOut readies a statement to run while updates stay deferred. If it cannot, it says why.
 func (d *Deferral) branchOut(r *state.Request) (shape.Obstacle, error) {
-	if r != d.running || !d.ordered() || d.holds() || r.Notifies || d.use.obstacle == errLogged || !d.learnsNothing(r) || slices.ContainsFunc(r.Writes, strategy.HasDeferrableTrigger) {
+	if r != d.running || !d.ordered() || d.holds() || r.Notifies || d.use.obstacle == errLogged || !d.learnsNothing(r) || slices.ContainsFunc(r.Writes, strategy.HasDeferrableTrigger) ||
+		d.Off.Has(shortcut.Branches) {
 		return errReadsOn, nil
 	}
 	if len(d.Tx.Savepoints()) > 0 { // its client could go on with what an error or an undone success has told it

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"strings"
 
+	"cleave/internal/base/shortcut"
 	"cleave/internal/hot"
 	"cleave/internal/hot/shape"
 	"cleave/internal/pg/sqlstate"
@@ -97,7 +98,7 @@ func (d *Deferral) studyHotUse(r *state.Request) bool {
 		return false
 	}
 	if u.recalls = u.Kind == shape.Recall; u.recalls || u.Kind == shape.Draw {
-		if u.recalls || !d.sharesDraw(r) {
+		if u.recalls || d.Off.Has(shortcut.Deferral) || !d.sharesDraw(r) {
 			u.template = nil
 		}
 		return u.template != nil
@@ -116,7 +117,7 @@ func (d *Deferral) studyHotUse(r *state.Request) bool {
 		u.awaited = u.Returns && !d.canWait(r)
 		d.studyUpdate(u, r.Alone)
 	}
-	if u.Kind == shape.Lock {
+	if u.Kind == shape.Lock || d.Off.Has(shortcut.Deferral) {
 		return false
 	}
 	// The first few of a rush began before there was one. They would hold their rows while all is still cold and slow.

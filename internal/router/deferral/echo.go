@@ -9,6 +9,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
+	"cleave/internal/base/shortcut"
 	"cleave/internal/hot/batch"
 	"cleave/internal/hot/shape"
 	"cleave/internal/pg/wire"
@@ -45,7 +46,7 @@ type model struct {
 
 // canEcho returns the key of the session's models.
 func (d *Deferral) canEcho(at *store.Store, sc *script) (key modelKey, ok bool) {
-	if sc.echoes.Echo == nil || d.Tx.HasWritten(at) || !d.Any() || len(sc.insertion.Slots) > 0 && !d.ordered() { // its rehearsal would draw
+	if sc.echoes.Echo == nil || d.Off.Has(shortcut.CopiedRehearsals) || d.Tx.HasWritten(at) || !d.Any() || len(sc.insertion.Slots) > 0 && !d.ordered() { // its rehearsal would draw
 		return key, false
 	}
 	key, err := d.modelKey()

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"slices"
 
+	"cleave/internal/base/shortcut"
 	"cleave/internal/hot/queue"
 	"cleave/internal/hot/shape"
 	"cleave/internal/pg/wire"
@@ -50,7 +51,7 @@ func (d *Deferral) beforeDraws(p *analyze.Plan) error {
 // holdAsGuest is hold for the rows of one statement, of a transaction that has no ticket. Last says that nothing follows but its commit.
 func (d *Deferral) holdAsGuest(at *store.Store, t *template, p *analyze.Plan, rows []string, last bool) error {
 	r, spec := d.holdRequest(rows, nil), (*shape.Spec)(nil)
-	if table := t.Table.Qualified; d.hot.heat.Hot(table) && d.hot.heat.HasDeferredWrites(batchedIn(table)) {
+	if table := t.Table.Qualified; d.hot.heat.Hot(table) && d.hot.heat.HasDeferredWrites(batchedIn(table)) && !d.Off.Has(shortcut.Guests) {
 		d.of = cmp.Or(d.of, t)
 		d.of.habit.Draws(drawsOf(p), hidesDraws(p))
 		if expected, known := d.of.habit.Visit(); (known || last) && !hidesDraws(p) && !d.ticket.taken && (last || !d.Any()) {

@@ -5,6 +5,7 @@ import (
 	"strconv"
 	"time"
 
+	"cleave/internal/base/shortcut"
 	"cleave/internal/hot/shape"
 	"cleave/internal/pg/sqlstate"
 	"cleave/internal/pg/wire"
@@ -81,7 +82,7 @@ func (d *Deferral) startFooting() {
 func (d *Deferral) tryRiding(r *state.Request) (answer, error) {
 	f := &d.footing
 	if d.use.Returns || f.lost || f.locked == nil || slices.Contains(f.written, d.use.Table.Qualified) || slices.Contains(f.written, store.AllTables) ||
-		!r.EndsPipeline() || len(r.Sequences) > 0 && d.sequences.AsksForSequences() {
+		!r.EndsPipeline() || len(r.Sequences) > 0 && d.sequences.AsksForSequences() || d.Off.Has(shortcut.InsertsWithCommit) {
 		return answer{obstacle: errHolds}, nil
 	}
 	at, err := d.Tx.Locate(d.use.Table, true)

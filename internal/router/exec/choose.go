@@ -20,7 +20,7 @@ func (x *Executor) Choose(r *state.Request, s strategy.Statement) (strategy.Stra
 		Catalog: tx.View.Catalog, Split: len(tx.View.Seeded) > 1,
 		KeepsSnapshot: tx.KeepsSnapshot(), Frozen: tx.Frozen != nil, ChangedSchema: tx.ChangedSchema,
 		Deferring: x.Deferral.Any(), KeysPending: x.Keys.HasPending(),
-		Pinned: len(x.Pinned) > 0, Timed: x.Env.Timeouts.Statement > 0,
+		Pinned: len(x.Pinned) > 0, Timed: x.Env.Timeouts.Statement > 0, Off: x.Off,
 		Standby: x.Env.Standby && r.Alone && !r.Time.Statement && !tx.Connected() && len(tx.Log) == 0,
 	}
 	how, why := strategy.Choose(&s)

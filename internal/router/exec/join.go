@@ -11,6 +11,7 @@ import (
 	"github.com/jackc/pgx/v5/pgconn"
 
 	"cleave/internal/base/crashpoint"
+	"cleave/internal/base/shortcut"
 	"cleave/internal/commit/xact"
 	"cleave/internal/cross/join"
 	"cleave/internal/pg/wire"
@@ -239,7 +240,7 @@ func (a *across) rewrite(r *state.Request) (home int, query wire.Query, err erro
 	if runsInFirst(r.Plan) {
 		request.Home = x.Stores.First().Index
 	}
-	if tx.Frozen == nil && !tx.KeepsSnapshot() && !r.MayWrite && !r.Opaque && len(r.Locks) == 0 {
+	if tx.Frozen == nil && !tx.KeepsSnapshot() && !r.MayWrite && !r.Opaque && len(r.Locks) == 0 && !x.Off.Has(shortcut.OptimisticJoins) {
 		first := request
 		first.Optimistic, a.mayLoosen = a, r.Alone && x.onlyAnswers(r)
 		a.holdsAsItGoes = true

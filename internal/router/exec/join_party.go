@@ -9,6 +9,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
+	"cleave/internal/base/shortcut"
 	"cleave/internal/cross/join"
 	"cleave/internal/pg/wire"
 	"cleave/internal/router/carpool"
@@ -80,7 +81,7 @@ const host = -1
 
 func (a *across) mayJoinParty(r *state.Request) bool {
 	return a.mayOverlap && !a.hears && !r.Join.MissedCut && r.Join.Parties <= passingFailures && len(a.x.Pinned) == 0 &&
-		strategy.PlainJoin(r.Plan) && len(r.Query.Params) >= r.Params
+		strategy.PlainJoin(r.Plan) && len(r.Query.Params) >= r.Params && !a.x.Off.Has(shortcut.SharedJoins)
 }
 
 // enrolment returns what puts a statement in the party of a cut that has yet to begin.

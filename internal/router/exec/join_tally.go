@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"cleave/internal/base/shortcut"
 	"cleave/internal/base/sleep"
 	"cleave/internal/commit/xact"
 	"cleave/internal/cross/join"
@@ -29,7 +30,7 @@ var noWorkers = wire.Query{SQL: "SET LOCAL max_parallel_workers = 0"}
 // tally gives the statement its answer, or else leaves it ready for a cut.
 func (a *across) tally(r *state.Request, request join.Request) (err error) {
 	request.Optimistic = a
-	if !a.mayTally || !a.mayJoinParty(r) || slices.ContainsFunc(a.tables, func(t xact.Table) bool { return xact.SchemaCrossed(t.Store.Last().State) }) {
+	if !a.mayTally || a.x.Off.Has(shortcut.Tallies) || !a.mayJoinParty(r) || slices.ContainsFunc(a.tables, func(t xact.Table) bool { return xact.SchemaCrossed(t.Store.Last().State) }) {
 		return nil
 	}
 	me := join.AsCompanion(request)

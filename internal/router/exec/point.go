@@ -4,6 +4,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"cleave/internal/base/shortcut"
 	"cleave/internal/pg/wire"
 	"cleave/internal/router/carpool"
 	"cleave/internal/router/state"
@@ -34,7 +35,7 @@ func (x *Executor) pointMemoOf(st analyze.Statement) *pointMemo {
 // runPoint is runAlone, in one pipeline with other sessions' reads if it can be and the store is busy with those.
 func (x *Executor) runPoint(p *txn.Participant, r *state.Request) (string, error) {
 	memo := x.pointMemoOf(r.Statement)
-	if !memo.byKey || r.Rewritten || r.Portal.MaxRows > 0 || len(x.Pinned) > 0 || x.Tx.KeepsSnapshot() {
+	if !memo.byKey || r.Rewritten || r.Portal.MaxRows > 0 || len(x.Pinned) > 0 || x.Tx.KeepsSnapshot() || x.Off.Has(shortcut.SharedReads) {
 		return x.runAlone(p, r)
 	}
 	if !memo.quick.Load() {

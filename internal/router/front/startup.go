@@ -18,6 +18,7 @@ import (
 	"github.com/jackc/pgx/v5/pgproto3"
 	"github.com/xdg-go/scram"
 
+	"cleave/internal/base/shortcut"
 	"cleave/internal/pg/auth"
 	"cleave/internal/pg/sqlstate"
 	"cleave/internal/pg/wire"
@@ -91,6 +92,9 @@ func (s *session) logIn(leave *func()) error {
 	var seat int
 	if seat, *leave, err = s.takeSeat(role); err != nil {
 		return err
+	}
+	if s.Off, err = shortcut.Off(params); err != nil {
+		return sqlstate.Errorf(sqlstate.InvalidParameterValue, "%v", err)
 	}
 	if s.Startup, err = startupSettings(params); err != nil {
 		return err

@@ -6,6 +6,7 @@ import (
 	"sync"
 	"sync/atomic"
 
+	"cleave/internal/base/shortcut"
 	"cleave/internal/router/strategy"
 )
 
@@ -27,7 +28,7 @@ type unnamedUses struct {
 // reusable counts a use of a statement, and returns its text if that is worth keeping prepared. A new column fails one that has
 // a star, so that must be a whole transaction, which can run again.
 func (s *session) reusable(st *statement, alone bool) string {
-	if st.name != "" || !st.keepsNoValues() || len(st.text) > maxSharedText || len(s.Pinned) > 0 || s.HasOwnObjects() {
+	if st.name != "" || !st.keepsNoValues() || len(st.text) > maxSharedText || len(s.Pinned) > 0 || s.HasOwnObjects() || s.Off.Has(shortcut.KeptPlans) {
 		return ""
 	}
 	uses := &planOf(st.Plan).unnamed

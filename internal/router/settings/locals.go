@@ -14,6 +14,7 @@ import (
 	"github.com/jackc/pgx/v5/pgtype"
 	pg "github.com/pganalyze/pg_query_go/v6"
 
+	"cleave/internal/base/shortcut"
 	"cleave/internal/hot/shape"
 	"cleave/internal/pg/wire"
 	"cleave/internal/router/lazy"
@@ -43,7 +44,7 @@ func IsInert(name string) bool {
 // for a setting that a deferred statement rereads.
 func (k *Keeper) TrySetLocally(r *state.Request, rereads func(setting string) bool) (string, error) {
 	if r.Kind == analyze.Set && !r.Local || r.Alone || k.Tx.State != state.Explicit || r.Portal.MaxRows > 0 || k.Tx.KeepsSnapshot() ||
-		k.Env.Reported["client_encoding"] != "UTF8" || len(k.Pinned) > 0 {
+		k.Env.Reported["client_encoding"] != "UTF8" || len(k.Pinned) > 0 || k.Off.Has(shortcut.LocalSettings) {
 		return "", nil
 	}
 	names, values, ok := k.localValues(r)

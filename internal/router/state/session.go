@@ -15,6 +15,7 @@ import (
 	"github.com/jackc/pgx/v5/pgconn"
 	pg "github.com/pganalyze/pg_query_go/v6"
 
+	"cleave/internal/base/shortcut"
 	"cleave/internal/pg/auth"
 	"cleave/internal/pg/wire"
 	"cleave/internal/router/reply"
@@ -37,7 +38,8 @@ type Session struct {
 	Settings *pool.Settings    // as of the last commit
 	Defaults *pool.Defaults    // as of its login
 	Env      *Env
-	Channels []string // that it listens on
+	Channels []string     // that it listens on
+	Off      shortcut.Set // that a test has it go without
 
 	Tx      Transaction
 	Attempt Attempt

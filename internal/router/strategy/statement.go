@@ -7,6 +7,7 @@ package strategy
 import (
 	"slices"
 
+	"cleave/internal/base/shortcut"
 	"cleave/internal/commit/xact"
 	"cleave/internal/router/txn"
 	"cleave/internal/sql/analyze"
@@ -95,6 +96,7 @@ type Session struct {
 	Pinned        bool // it keeps connections between transactions
 	Timed         bool // it has a statement_timeout
 	Standby       bool // it asks for one, and its transaction has nothing in any store, nor anything to tell one
+	Off           shortcut.Set
 }
 
 // Home is the one store of a statement, and its transaction's participant there.
@@ -154,7 +156,7 @@ func (s *Statement) unrouted() (Strategy, Reason) {
 		return Declare, "it opens a cursor"
 	case s.Kind == analyze.Fetch || s.Kind == analyze.CloseCursor:
 		return Cursor, "it goes where its cursor is"
-	case s.Declined < PipelinedWrites && s.mayPipeline() && !s.Deferring && !s.KeysPending && PlainWrite(s.Plan) && (!s.RowLimit || ReturnsNothing(s.Plan)):
+	case s.mayTry(PipelinedWrites) && s.mayPipeline() && !s.Deferring && !s.KeysPending && PlainWrite(s.Plan) && (!s.RowLimit || ReturnsNothing(s.Plan)):
 		return PipelinedWrites, "it is a plain write, and the client has sent more"
 	}
 	return Routed, "it runs where its tables are"
@@ -162,15 +164,15 @@ func (s *Statement) unrouted() (Strategy, Reason) {
 
 func (s *Statement) inOneStore() (Strategy, Reason) {
 	switch {
-	case s.mayRunAhead():
+	case s.mayRunAhead() && !s.Off.Has(shortcut.InsertsAhead):
 		return Ahead, "it reads only parents, whose table its transaction has written"
-	case s.Declined < OnStandby && s.mayUseStandby():
+	case s.mayTry(OnStandby) && s.mayUseStandby():
 		return OnStandby, "it only reads, and its session asks for a standby"
-	case s.Declined < PipelinedReads && s.mayPipeline() && !s.Deferring && !s.RowLimit && !s.Rewritten && PlainRead(s.Plan):
+	case s.mayTry(PipelinedReads) && s.mayPipeline() && !s.Deferring && !s.RowLimit && !s.Rewritten && PlainRead(s.Plan):
 		return PipelinedReads, "it is a plain read, and the client has sent more"
-	case s.Declined < Optimistic && s.mayBeOptimistic():
+	case s.mayTry(Optimistic) && s.mayBeOptimistic():
 		return Optimistic, "it reads one crossed table"
-	case s.Declined < Listed && s.mayBeListed():
+	case s.mayTry(Listed) && s.mayBeListed():
 		return Listed, "it reads crossed tables, and can run twice"
 	case ReturnsRuleRows(s.Plan, s.Simple), s.Simple && s.Temporary && !s.Rewritten && s.Kind >= analyze.Insert && s.Kind <= analyze.Delete:
 		return Simple, "only the simple protocol returns a rule's rows"
@@ -191,6 +193,13 @@ func (s *Statement) inOneStore() (Strategy, Reason) {
 	}
 	return Inside, "its commit is a step of its own"
 }
+
+// switches has the shortcut that each try is. A session asks for a standby itself.
+var switches = [...]shortcut.Set{
+	PipelinedWrites: shortcut.PipelinedWrites, PipelinedReads: shortcut.PipelinedReads, Optimistic: shortcut.OptimisticReads, Listed: shortcut.ListedReads,
+}
+
+func (s *Statement) mayTry(try Strategy) bool { return s.Declined < try && !s.Off.Has(switches[try]) }
 
 func (s *Statement) mayPipeline() bool {
 	return s.Followed && !s.KeepsSnapshot && !s.ChangedSchema && !s.Pinned && !s.Timed

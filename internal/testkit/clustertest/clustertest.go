@@ -19,6 +19,7 @@ import (
 
 	"cleave/internal/base/config"
 	"cleave/internal/base/crashpoint"
+	"cleave/internal/base/shortcut"
 	"cleave/internal/ops/dev"
 	"cleave/internal/testkit/pgtest"
 )
@@ -59,7 +60,7 @@ func Start(t testing.TB, o Options) *Cluster {
 	var err error
 	c.Dev, err = dev.Up(t.Context(), pgtest.Dir(t), dev.Options{
 		Shape:    dev.Shape{Stores: o.Stores, Nodes: max(o.Nodes, 1), Routers: max(o.Routers, 1), BasePort: dev.AnyPort},
-		Launch:   dev.Launch{Binary: Binary(t), Attached: true, Environ: []string{crashpoint.Env + "=" + c.points}},
+		Launch:   dev.Launch{Binary: Binary(t), Attached: true, Environ: []string{crashpoint.Env + "=" + c.points, shortcut.Env + "=" + os.Getenv(shortcut.Env)}},
 		Settings: settings, Edit: o.Edit,
 		Templates: templates(t), OneControl: os.Getenv(TemplatesEnv) != "" && o.Nodes <= 1 && !o.AllControl,
 	})
@@ -139,6 +140,14 @@ func (c *Cluster) RunJSON(result any, args ...string) {
 
 // DSN is the application's URL for a router, counted from 0.
 func (c *Cluster) DSN(router int) string { return c.Dev.RouterDSNs()[router] }
+
+// Without returns a router's URL for sessions that go without some shortcuts.
+func Without(off shortcut.Set, dsn string) string {
+	if off == 0 {
+		return dsn
+	}
+	return dsn + "&" + shortcut.Parameter + "=" + off.String()
+}
 
 // Connect opens a connection to a router, counted from 0.
 func (c *Cluster) Connect(router int) *pgx.Conn {

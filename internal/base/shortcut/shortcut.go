@@ -1,0 +1,94 @@
+// Package shortcut lets tests turn off each of the router's shortcuts. A shortcut saves time and changes no answer, so a test
+// must pass without any set of them. One that passes only without a shortcut has found that shortcut's bug.
+//
+// If CLEAVE_SHORTCUTS_OFF is set, a router's sessions go without the shortcuts that it names, and without those that a client names in the
+// start-up parameter cleave.shortcuts_off. Both take "all", or a list such as "tallies,deferral". If it is not set, the parameter is refused.
+package shortcut
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"os"
+	"slices"
+	"strings"
+)
+
+// The variable, and the start-up parameter.
+const (
+	Env       = "CLEAVE_SHORTCUTS_OFF"
+	Parameter = "cleave.shortcuts_off"
+)
+
+// Set has a bit for each shortcut.
+type Set uint32
+
+// The shortcuts. Each comment says what happens without it.
+const (
+	PlainProgram      Set = 1 << iota // every statement has the general program
+	KeptPlans                         // a store plans an unnamed statement each time that it comes
+	PipelinedReads                    // each of a client's pipelined reads has its own round trip
+	PipelinedWrites                   // and so has each of its writes
+	SharedReads                       // point reads of different sessions do not share a pipeline
+	OptimisticReads                   // a read by key does not ask the store to vouch for its row, in place of the barrier
+	ListedReads                       // a read waits for its barrier, and does not take the listing along
+	InsertsAhead                      // an insert waits for the barrier, even if its transaction has written its parents
+	OptimisticJoins                   // a join by key does not try two passes, in place of a cut; nor can it be tallied
+	Tallies                           // a join takes a cut, and does not compare the stores' counts
+	SharedJoins                       // each join has its own transactions; nor can it be tallied
+	LocalSettings                     // a store answers SET LOCAL
+	Deferral                          // no statement is answered early, so a transaction holds its hot rows
+	CopiedRehearsals                  // an insert is rehearsed, and takes no answer from another transaction's rehearsal
+	Branches                          // a statement that cannot be deferred makes the deferred updates run
+	Guests                            // a holder does not get its row between two batches
+	InsertsWithCommit                 // a holder's inserts run at once
+	ReadsWithFlush                    // a read that makes deferred updates run does not go in their pipeline
+
+	All Set = 1<<iota - 1
+)
+
+var names = []string{
+	"plain_program", "kept_plans", "pipelined_reads", "pipelined_writes", "shared_reads", "optimistic_reads", "listed_reads", "inserts_ahead",
+	"optimistic_joins", "tallies", "shared_joins", "local_settings", "deferral", "copied_rehearsals", "branches", "guests", "inserts_with_commit",
+	"reads_with_flush",
+}
+
+// Has says whether a shortcut is in the set.
+func (s Set) Has(shortcut Set) bool { return s&shortcut != 0 }
+
+func (s Set) String() string {
+	var list []string
+	for i, name := range names {
+		if s.Has(1 << i) {
+			list = append(list, name)
+		}
+	}
+	return strings.Join(list, ",")
+}
+
+// Off returns the shortcuts that a session must go without, and takes the parameter out of its start-up message.
+func Off(startup map[string]string) (off Set, _ error) {
+	list, testing := os.LookupEnv(Env)
+	if !testing {
+		return 0, nil
+	}
+	list += "," + startup[Parameter]
+	delete(startup, Parameter)
+	for name := range strings.FieldsFuncSeq(list, func(r rune) bool { return r == ',' }) {
+		switch i := slices.Index(names, name); {
+		case name == "all":
+			off = All
+		case i < 0:
+			return 0, fmt.Errorf("no shortcut is called %q; they are %s", name, All)
+		default:
+			off |= 1 << i
+		}
+	}
+	return off, nil
+}
+
+// Draw returns those that a generated test goes without. Of three seeds in a row, such as 1, 2 and 3, the first keeps all, as users do.
+// The second loses some at random, and the third the rest.
+func Draw(seed uint64) Set {
+	some := Set(rand.New(rand.NewPCG((seed+2)/3, 0)).Uint32()) & All
+	return [...]Set{All &^ some, 0, some}[seed%3]
+}
