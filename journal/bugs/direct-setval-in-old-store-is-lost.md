@@ -15,4 +15,4 @@
   back.
 - **The fast path (N8)** plans nothing, and finds the function in C by its OID. Whatever makes it refuse a function also stops the planner's inlining. But drivers send its arguments in binary, so `regclass` has a receive function that makes the same check
   when there is no query (`test/finds/moves/fast-path-setval-in-old-store-is-lost.py`). That costs a PL/pgSQL call for each binary `regclass`.
-- **What is left:** A hand-written fast-path message with its arguments in text. To wrap the input function too would slow every `regclass` constant, and make its soft errors hard. [The old server of a logical replication](../../experiments/fence/one_postgres_after_a_cut_over.py) loses every such call. `SELECT last_value` from a placeholder gives the end of its range.
+- **In text** its arguments pass the input function, [which is wrapped too](fast-path-setval-in-text-is-lost.md).

@@ -27,8 +27,8 @@ var (
 	// ErrResultsLost is for a statement that has committed and cannot be answered.
 	ErrResultsLost = sqlstate.Errorf(sqlstate.OutcomeUnknown, "the transaction was committed, but its results were lost; do not run it again")
 
-	// ownFrames matches the calls inside cleave's functions that have led to a refusal.
-	ownFrames = regexp.MustCompile(`(?s)^PL/pgSQL function cleave\.doom\(.*PL/pgSQL function cleave\.[^\n]*\n?`)
+	// ownFrames matches the calls inside cleave's functions that have led to a refusal, or that have read a regclass.
+	ownFrames = regexp.MustCompile(`(?s)^(PL/pgSQL function cleave\.doom\(.*PL/pgSQL function cleave\.|.*PL/pgSQL function cleave_own_input\()[^\n]*\n?`)
 
 	// boundValues matches the end of an error's context if that lists parameters, of which one may be the token.
 	boundValues = regexp.MustCompile(`(?s)\n?[^\n]*portal [^\n]*(with parameters: |parameter )\$\d+ = '.*`)

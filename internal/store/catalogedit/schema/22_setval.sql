@@ -21,31 +21,47 @@ END $$;
 CREATE FUNCTION cleave.guard_setval() RETURNS void LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
 BEGIN
     PERFORM cleave.replace_setval() WHERE to_regproc('pg_catalog.cleave_sequence') IS NULL AND cleave.is_superuser();
-    PERFORM cleave.guard_fast_path() WHERE to_regproc('pg_catalog.cleave_own_receive') IS NULL AND cleave.is_superuser();
+    PERFORM cleave.guard_fast_path() WHERE to_regproc('pg_catalog.cleave_own_input') IS NULL AND cleave.is_superuser();
 END $$;
 
--- The protocol's fast-path call plans nothing, and has no query. But a driver sends its arguments in binary, so the sequence passes its type's
--- receive function. That gets a helper in its place, as in cleave.share_time_words.
+-- The protocol's fast-path call plans nothing, and has no query. But the sequence passes its type's receive or input function, and each
+-- gets a helper in its place, as in cleave.share_time_words.
+--
+-- A name means what its caller's search_path and rights make of it, so the input's helper runs as the caller. PL/pgSQL takes no cstring,
+-- which passes as a name: both end at a zero byte. It is made a text at once, since a plan would copy only a name's 64 bytes.
 CREATE FUNCTION cleave.guard_fast_path() RETURNS void LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
 BEGIN
-    PERFORM FROM pg_type WHERE oid = 'regclass'::regtype AND typreceive = 'regclassrecv'::regproc FOR UPDATE;
+    PERFORM FROM pg_type WHERE oid = 'regclass'::regtype AND typinput = 'regclassin'::regproc FOR UPDATE;
     IF NOT FOUND THEN
         RETURN;
     END IF;
     PERFORM cleave.add_helpers($ddl$
         CREATE OR REPLACE FUNCTION pg_catalog.cleave_own_regclassrecv(bigint) RETURNS regclass LANGUAGE internal STRICT AS 'regclassrecv';
-        CREATE OR REPLACE FUNCTION pg_catalog.cleave_own_query_text() RETURNS text LANGUAGE internal AS 'current_query';
+        CREATE OR REPLACE FUNCTION pg_catalog.cleave_query_text() RETURNS text LANGUAGE internal STABLE PARALLEL SAFE AS 'current_query';
         CREATE OR REPLACE FUNCTION pg_catalog.cleave_own_receive(bigint) RETURNS regclass LANGUAGE plpgsql STRICT SECURITY DEFINER
         SET search_path = pg_catalog, pg_temp AS $body$
         DECLARE
             rel regclass := cleave_own_regclassrecv($1);
         BEGIN
-            IF cleave_own_query_text() IS NULL THEN
+            IF cleave_query_text() IS NULL THEN
                 PERFORM cleave_sequence(rel) FROM pg_sequence WHERE seqrelid = rel;
             END IF;
             RETURN rel;
+        END $body$;
+        CREATE OR REPLACE FUNCTION pg_catalog.cleave_own_input(name) RETURNS regclass LANGUAGE plpgsql STABLE STRICT PARALLEL SAFE AS $body$
+        DECLARE
+            spelled pg_catalog.text := $1;
+            rel     pg_catalog.regclass := pg_catalog.regclassin(pg_catalog.textout(spelled));
+            stack   pg_catalog.text;
+        BEGIN
+            IF pg_catalog.cleave_query_text() IS NULL THEN
+                GET DIAGNOSTICS stack = PG_CONTEXT; -- a deeper call is for a constant, such as the guard's own
+                PERFORM pg_catalog.cleave_sequence(rel) FROM pg_catalog.pg_sequence
+                WHERE seqrelid OPERATOR(pg_catalog.=) rel::pg_catalog.oid AND pg_catalog.strpos(stack, pg_catalog.chr(10)) OPERATOR(pg_catalog.=) 0;
+            END IF;
+            RETURN rel;
         END $body$ $ddl$);
-    UPDATE pg_type SET typreceive = to_regproc('cleave_own_receive') WHERE oid = 'regclass'::regtype;
+    UPDATE pg_type SET typreceive = to_regproc('cleave_own_receive'), typinput = to_regproc('cleave_own_input') WHERE oid = 'regclass'::regtype;
 END $$;
 
 -- setval has no hook, so its two forms are given a body that asks cleave.admit_setval first. It also keeps cleave's own

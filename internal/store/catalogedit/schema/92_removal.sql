@@ -68,7 +68,7 @@ BEGIN
     PERFORM cleave.allow_unwatched_ddl(), cleave.release_signals(), cleave.release_roles();
     PERFORM cleave.restore_body(oid) FROM pg_proc WHERE prosrc ^@ '-- cleave replaces ';
     IF to_regproc('cleave_own_receive') IS NOT NULL THEN
-        UPDATE pg_type SET typreceive = 'regclassrecv' WHERE oid = 'regclass'::regtype;
+        UPDATE pg_type SET typreceive = 'regclassrecv', typinput = 'regclassin' WHERE oid = 'regclass'::regtype;
     END IF;
     PERFORM cleave.release_time_words(), cleave.replan();
     UPDATE pg_class SET relam = original FROM cleave.guard_methods WHERE relam = guard;
