@@ -138,9 +138,9 @@ func read(ctx context.Context, r *Request) (c *compiler, home int, err error) {
 	c.query(&scope{}, innerQuery(c.tree), nil)
 	c.checkSettings()
 	c.passEqualities()
-	domains := c.tellsDomains()
+	domains, unrounded := c.tellsDomains(), c.hasUnroundedTimes()
 	for _, s := range c.scans {
-		s.domains, s.ownCasts = domains, c.catalog.Operators(catalog.Conversions) != nil
+		s.domains, s.unrounded, s.ownCasts = domains, unrounded, c.catalog.Operators(catalog.Conversions) != nil
 	}
 	home = c.requiredHome()
 	return c, home, c.err

@@ -115,6 +115,7 @@ func (c *compiler) replace(s *scan, source arraySource) {
 			"system column %s of %s cannot be read in a statement that spans stores", s.systemColumn, s.table))
 	}
 	c.refuseInspection(s)
+	c.refuseUnroundedWrite(s)
 	tree, err := parseStatement("SELECT FROM " + s.standIn(source))
 	if c.fail(err); err == nil {
 		s.node.Node = tree.GetSelectStmt().FromClause[0].Node

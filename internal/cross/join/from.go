@@ -31,6 +31,7 @@ type scan struct {
 	live         bool     // its rows are written or locked, so the statement needs the table itself
 	domains      bool     // the statement could tell a domain from its base type
 	ownCasts     bool     // the application has casts, of which one could be from text
+	unrounded    bool     // its times may be finer than their columns' precision
 	anonymous    bool     // its rows are told apart by their values alone
 	merged       bool     // it is the target of a MERGE
 	placed       bool     // it is live, and its fetch returns where each row is

@@ -89,6 +89,9 @@ func (s *scan) unpacked(c *catalog.Column, element string) string {
 	if value := s.unnamed(c, element); value != "" {
 		return value
 	}
+	if s.unrounded && hasPrecision(c) {
+		return unrounded(c, element)
+	}
 	value := element
 	if b := base(c); !castsExactly(b) && (b.Category != "E" || s.ownCasts) {
 		value = exactValue(element, b.Type)

@@ -84,6 +84,10 @@ const meaningSQL = `
 	FROM tables t JOIN pg_attribute ON attrelid = t.oid AND attnum > 0 AND NOT attisdropped, cleave.numbering_type(atttypid) numbered
 	WHERE numbered IS NOT NULL AND NOT relispartition
 	UNION ALL
+	SELECT true, 'column', format('%s.%I', name, attname), 'moddatetime stores microseconds in it, which a copy would round to its precision.',
+		'Give it no precision, with ALTER COLUMN ... TYPE. That keeps its values, and does not rewrite the table.'
+	FROM tables t JOIN cleave.unrounded_stamps ON relation = t.oid
+	UNION ALL
 	SELECT true, 'partition key', 'of ' || name, 'It hashes an enum by its OIDs, so its rows would belong to other partitions in another store.',
 		'Partition by list, or leave the table out of the group.'
 	FROM tables t JOIN pg_partitioned_table ON partrelid = t.oid

@@ -212,7 +212,7 @@ BEGIN
     scope := cleave.ddl_scope();
     PERFORM cleave.silence_event_triggers(), cleave.refresh_members(scope);
     PERFORM cleave.repair(relation) FROM cleave.in_disrepair(scope) relation;
-    PERFORM cleave.require_no_cycle(scope), cleave.require_own_sequences(scope), cleave.require_own_parents(scope);
+    PERFORM cleave.require_no_cycle(scope), cleave.require_own_sequences(scope), cleave.require_own_parents(scope), cleave.require_rounded_stamps();
     PERFORM cleave.exhaust_sequences(scope), cleave.seal_materialized_views(scope);
     PERFORM cleave.watch_reference_table(), cleave.seal_extension_tables(), cleave.share_time(scope);
     PERFORM cleave.provide_readers();

@@ -1,0 +1,1 @@
+SELECT cleave.share_moddatetime();
