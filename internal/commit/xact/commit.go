@@ -212,11 +212,15 @@ type participant struct {
 func (p *participant) prepare(ctx context.Context, decider *store.Store) error {
 	defer p.Release()
 	results, err := p.Conn.Exec(ctx, prepareQueries(p.gid, decider)...)
-	if err = CheckCommit(results, 1, err); err != nil {
+	var xid, prepared wire.Result
+	if len(results) == 2 {
+		xid, prepared = results[0], results[1]
+	}
+	if err = CheckCommit(prepared, err); err != nil {
 		_, p.refused = refusal(err)
 		return fmt.Errorf("prepare on store %s: %w", p.Store.Name, err)
 	}
-	if p.xid = string(results[0].Rows[0][0]); p.Rank != nil {
+	if p.xid = string(xid.Rows[0][0]); p.Rank != nil {
 		p.Rank.GID = p.gid
 	}
 	crashpoint.Hit("commit/preparing")

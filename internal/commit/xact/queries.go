@@ -121,16 +121,15 @@ func prepareQueries(gid GID, decider *store.Store) []wire.Query {
 	}
 }
 
-// CheckCommit takes the outcome of a pipeline whose nth query, counted from 0, is COMMIT or PREPARE TRANSACTION. That query's
+// CheckCommit takes the result of a COMMIT or a PREPARE TRANSACTION, if it has one, and the error of its pipeline. The
 // tag outranks an error, since PostgreSQL holds a cancel back while it commits and may raise it afterwards.
 //
 // It also finds the two failures that come with no error: a rollback, for which it returns a refusal, and a commit that
 // may not be replicated, whose outcome is unknown.
-func CheckCommit(results []wire.Result, n int, err error) error {
-	if len(results) <= n {
+func CheckCommit(r wire.Result, err error) error {
+	switch {
+	case !r.Completed():
 		return err
-	}
-	switch r := results[n]; {
 	case r.Tag == "ROLLBACK":
 		return sqlstate.Errorf(sqlstate.FailedTransaction, "the transaction had failed, and was rolled back")
 	case slices.ContainsFunc(r.Notices, store.Unreplicated):

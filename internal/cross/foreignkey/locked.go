@@ -103,8 +103,9 @@ func (e *Enforcer) BusyRemoved(ctx context.Context) (*Held, error) {
 		if held.Key == nil {
 			return nil, errKeyChanged()
 		}
-		results, err := e.tx.Exec(ctx, held.Key.Child, Lock, beforeTry, e.tryQuery(held), undoTry, endTry)
-		if err != nil || !isTrue(results[len(results)-3].Rows[0][0]) {
+		var tried wire.Result
+		_, err := e.tx.Exec(ctx, held.Key.Child, Lock, beforeTry, e.tryQuery(held).To(&tried), undoTry, endTry)
+		if err != nil || !isTrue(tried.Rows[0][0]) {
 			return held, err
 		}
 	}

@@ -84,7 +84,7 @@ func (r *runner) declare(ctx context.Context, p *plan) error {
 				q.Append(values[e], pgtype.TextOID, textFormat)
 			}
 		}
-		pipelineTo(pipelines, store).add(q, nil)
+		pipelineTo(pipelines, store).Queue(q, nil)
 	}
 	err := r.send(ctx, pipelines)
 	r.declared, r.steadyOpen = err == nil, p.steady != nil

@@ -39,12 +39,12 @@ func readPlan(result wire.Result) (planNode, error) {
 type estimator struct {
 	*compiler
 	runner    *runner
-	pipelines map[int]*pipeline
+	pipelines map[int]*wire.Batch
 }
 
 func (c *compiler) newEstimator() estimator {
 	r := &runner{Request: c.Request, factor: c.lessons.factor(), clock: []byte(time.Now().Format(time.RFC3339))}
-	return estimator{c, r, map[int]*pipeline{}}
+	return estimator{c, r, map[int]*wire.Batch{}}
 }
 
 func (e estimator) ask(s *scan, query string, take func(planNode)) {
@@ -53,7 +53,7 @@ func (e estimator) ask(s *scan, query string, take func(planNode)) {
 	if s.within != nil {
 		explain = e.asOwner(s.within, "", sql, nil)
 	}
-	pipelineTo(e.pipelines, s.store).add(e.runner.bind(explain, nil), func(result wire.Result) error {
+	pipelineTo(e.pipelines, s.store).Queue(e.runner.bind(explain, nil), func(result wire.Result) error {
 		root, err := readPlan(result)
 		take(root)
 		return err

@@ -230,12 +230,12 @@ func (r *runner) readBetween(ctx context.Context, p *plan) (outcome, error) {
 
 // admitIdle has the stores check the privileges for the fetches that no pass will run.
 func (r *runner) admitIdle(ctx context.Context, p *plan) error {
-	pipelines := map[int]*pipeline{}
+	pipelines := map[int]*wire.Batch{}
 	for scan, f := range p.fetches {
 		if f.optimistic.isLate() && p.isIdle(scan, r.fetched) {
 			q := r.bind(f.query, nil)
 			q.SQL += " LIMIT 0"
-			pipelineTo(pipelines, f.store).add(q, nil)
+			pipelineTo(pipelines, f.store).Queue(q, nil)
 		}
 	}
 	return r.send(ctx, pipelines)
@@ -253,11 +253,11 @@ func (r *runner) readOpen(ctx context.Context, p *plan, scan int) (whole bool, _
 		listings = append(listings, xact.ParseListing(result.Rows[0]))
 		return nil
 	}
-	var to pipeline
-	to.add(wire.Query{SQL: xact.ListingSQL}, keep)
+	var to wire.Batch
+	to.Queue(wire.Query{SQL: xact.ListingSQL}, keep)
 	r.queueFetch(&to, f, &r.fetched[scan])
-	to.add(wire.Query{SQL: xact.ListingSQL}, keep)
-	if err := r.send(ctx, map[int]*pipeline{f.store: &to}); err != nil {
+	to.Queue(wire.Query{SQL: xact.ListingSQL}, keep)
+	if err := r.send(ctx, map[int]*wire.Batch{f.store: &to}); err != nil {
 		return false, err
 	}
 	lags, err := r.Optimistic.Lags(f.optimistic.table, listings[0], listings[1])
@@ -299,7 +299,7 @@ func (r *runner) barrier(p *plan, scans []int) (wait func(context.Context) error
 }
 
 func (r *runner) fetchSome(ctx context.Context, p *plan, scans []int) error {
-	pipelines := map[int]*pipeline{}
+	pipelines := map[int]*wire.Batch{}
 	for _, scan := range scans {
 		f := p.fetches[scan]
 		r.queueFetch(pipelineTo(pipelines, f.store), f, &r.fetched[scan])

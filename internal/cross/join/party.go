@@ -48,7 +48,7 @@ func RewriteCompanions(ctx context.Context, r Request, companions []Companion) (
 		return nil, err
 	}
 	for step := range p.steps {
-		pipelines := map[int]*pipeline{}
+		pipelines := map[int]*wire.Batch{}
 		for _, each := range runners {
 			if each != nil {
 				each.queueStep(pipelines, p, step)
@@ -67,13 +67,13 @@ func RewriteCompanions(ctx context.Context, r Request, companions []Companion) (
 		}
 	}
 	finals = make([]wire.Query, len(runners))
-	pipelines := map[int]*pipeline{}
+	pipelines := map[int]*wire.Batch{}
 	for i, each := range runners {
 		if each == nil {
 			continue
 		}
 		if finals[i] = each.final(p); p.enough != nil {
-			pipelineTo(pipelines, p.home).add(each.bind(*p.enough, nil), func(result wire.Result) error {
+			pipelineTo(pipelines, p.home).Queue(each.bind(*p.enough, nil), func(result wire.Result) error {
 				if !isTrue(result) {
 					finals[i] = wire.Query{}
 				}

@@ -103,11 +103,11 @@ func (c *compiler) keepToTops(r recheck, source arraySource) {
 
 // findAnonymous notes the scans whose system columns the caller may not read, as it has privileges on some columns only.
 func (c *compiler) findAnonymous(ctx context.Context, scans ...*scan) error {
-	r, pipelines := &runner{Request: c.Request}, map[int]*pipeline{}
+	r, pipelines := &runner{Request: c.Request}, map[int]*wire.Batch{}
 	for _, s := range scans {
 		if !s.summary && !s.anonymous {
 			q := wire.Text(`SELECT pg_catalog.has_table_privilege($1, 'SELECT')`, s.table.Qualified)
-			pipelineTo(pipelines, s.store).add(q, func(result wire.Result) error {
+			pipelineTo(pipelines, s.store).Queue(q, func(result wire.Result) error {
 				s.anonymous = !isTrue(result)
 				return nil
 			})
@@ -115,7 +115,7 @@ func (c *compiler) findAnonymous(ctx context.Context, scans ...*scan) error {
 		if s.live && c.Cut != nil {
 			q := wire.Text(`SELECT attname FROM pg_catalog.pg_attribute WHERE attrelid OPERATOR(pg_catalog.=) $1::pg_catalog.regclass
 				AND pg_catalog.has_column_privilege(attrelid, attnum, 'SELECT')`, s.table.Qualified)
-			pipelineTo(pipelines, s.store).add(q, func(result wire.Result) error {
+			pipelineTo(pipelines, s.store).Queue(q, func(result wire.Result) error {
 				for _, row := range result.Rows {
 					s.readable = append(s.readable, string(row[0]))
 				}

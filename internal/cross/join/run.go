@@ -89,15 +89,15 @@ func (p *plan) run(ctx context.Context, req *Request) (home int, _ wire.Query, _
 		size += f.size
 	}
 	fetchedBytes.Observe(float64(size))
-	pipelines := map[int]*pipeline{}
+	pipelines := map[int]*wire.Batch{}
 	for _, set := range p.setters {
-		pipelineTo(pipelines, p.home).add(r.bind(set, nil), nil)
+		pipelineTo(pipelines, p.home).Queue(r.bind(set, nil), nil)
 	}
 	if p.steady != nil {
 		r.expectSteady(p, pipelineTo(pipelines, p.home))
 	}
 	if left := r.closings(p, p.steps)[p.home]; left != nil {
-		r.Afterwards(left.queries)
+		r.Afterwards(left.Queries)
 	}
 	return p.home, r.final(p), r.send(ctx, pipelines)
 }
@@ -112,12 +112,12 @@ func (r *runner) final(p *plan) wire.Query {
 
 // begin checks the privileges on views, and reads the clock that the final statement will go by.
 func (r *runner) begin(ctx context.Context, p *plan) error {
-	pipelines := map[int]*pipeline{}
+	pipelines := map[int]*wire.Batch{}
 	for _, q := range p.admit {
-		pipelineTo(pipelines, p.home).add(q, nil)
+		pipelineTo(pipelines, p.home).Queue(q, nil)
 	}
 	for _, q := range p.alike {
-		pipelineTo(pipelines, p.home).add(q, func(result wire.Result) error {
+		pipelineTo(pipelines, p.home).Queue(q, func(result wire.Result) error {
 			if !isTrue(result) {
 				return errRightsChanged
 			}
@@ -125,7 +125,7 @@ func (r *runner) begin(ctx context.Context, p *plan) error {
 		})
 	}
 	if p.usesClock {
-		pipelineTo(pipelines, p.home).add(wire.Text(`SELECT cleave.exact_text(cleave.now())`), func(result wire.Result) error {
+		pipelineTo(pipelines, p.home).Queue(wire.Text(`SELECT cleave.exact_text(cleave.now())`), func(result wire.Result) error {
 			r.clock = result.Rows[0][0]
 			return nil
 		})
@@ -170,7 +170,7 @@ func (r *runner) fetchAll(ctx context.Context, p *plan) (fits bool, _ error) {
 		}
 	}
 	for step := range p.steps {
-		pipelines := map[int]*pipeline{}
+		pipelines := map[int]*wire.Batch{}
 		r.queueStep(pipelines, p, step)
 		if err := r.send(ctx, pipelines); err != nil {
 			return false, err
@@ -185,7 +185,7 @@ func (r *runner) fetchAll(ctx context.Context, p *plan) (fits bool, _ error) {
 	return true, nil
 }
 
-func (r *runner) queueStep(pipelines map[int]*pipeline, p *plan, step int) {
+func (r *runner) queueStep(pipelines map[int]*wire.Batch, p *plan, step int) {
 	for scan, f := range p.fetches {
 		if f != nil && f.step == step {
 			r.queueFetch(pipelineTo(pipelines, f.store), f, &r.fetched[scan])
@@ -224,40 +224,40 @@ func (r *runner) account(p *plan, step int) (fits bool, _ error) {
 }
 
 // closings returns the pipelines that close the cursors of a cut that is of no use, from one step on.
-func (r *runner) closings(p *plan, step int) map[int]*pipeline {
-	pipelines := map[int]*pipeline{}
+func (r *runner) closings(p *plan, step int) map[int]*wire.Batch {
+	pipelines := map[int]*wire.Batch{}
 	for _, f := range p.fetches {
 		if r.declared && f.onCut && (f.step >= step || f.lingers) {
-			pipelineTo(pipelines, f.store).add(wire.Text("CLOSE "+f.cursor), nil)
+			pipelineTo(pipelines, f.store).Queue(wire.Text("CLOSE "+f.cursor), nil)
 		}
 	}
 	if r.declared && r.steadyOpen {
-		pipelineTo(pipelines, p.home).add(wire.Text("CLOSE "+steadyCursor), nil)
+		pipelineTo(pipelines, p.home).Queue(wire.Text("CLOSE "+steadyCursor), nil)
 	}
 	return pipelines
 }
 
-func (r *runner) queueFetch(to *pipeline, f *fetch, run *fetching) {
+func (r *runner) queueFetch(to *wire.Batch, f *fetch, run *fetching) {
 	keep := func(result wire.Result) error { return run.keep(f, result) }
 	queue := func(statements ...statement) {
 		for _, s := range statements {
-			to.add(r.bind(s, run), nil)
+			to.Queue(r.bind(s, run), nil)
 		}
 	}
 	binary := []int16{binaryFormat}
 	if f.cursor == "" {
 		q := r.bind(f.query, run)
 		q.ResultFormats = binary
-		to.add(q, keep)
+		to.Queue(q, keep)
 		return
 	}
 	if !f.onCut {
 		queue(f.query)
 	}
 	queue(f.before...)
-	to.add(wire.Query{SQL: "FETCH " + f.cursor, ResultFormats: binary, Once: true}, keep)
+	to.Queue(wire.Query{SQL: "FETCH " + f.cursor, ResultFormats: binary, Once: true}, keep)
 	if !f.lingers {
-		to.add(wire.Text("CLOSE "+f.cursor), nil)
+		to.Queue(wire.Text("CLOSE "+f.cursor), nil)
 	}
 	queue(f.after...)
 }
@@ -325,38 +325,20 @@ func (r *runner) extrasOf(run *fetching) [extras][]byte {
 	}
 }
 
-// pipeline is the queries for one store, each with what to do with its result.
-type pipeline struct {
-	queries []wire.Query
-	takers  []func(wire.Result) error
-}
-
-func pipelineTo(pipelines map[int]*pipeline, store int) *pipeline {
+func pipelineTo(pipelines map[int]*wire.Batch, store int) *wire.Batch {
 	if pipelines[store] == nil {
-		pipelines[store] = &pipeline{}
+		pipelines[store] = &wire.Batch{}
 	}
 	return pipelines[store]
 }
 
-func (f *pipeline) add(q wire.Query, take func(wire.Result) error) {
-	f.queries, f.takers = append(f.queries, q), append(f.takers, take)
-}
-
 // send sends the pipelines at once, and waits for them all.
-func (r *runner) send(ctx context.Context, pipelines map[int]*pipeline) error {
+func (r *runner) send(ctx context.Context, pipelines map[int]*wire.Batch) error {
 	var others errgroup.Group
 	var own error
 	left := len(pipelines)
 	for store, f := range pipelines {
-		send := func() error {
-			results, err := r.Stores.Exec(ctx, store, f.queries...)
-			for i, take := range f.takers {
-				if err == nil && take != nil {
-					err = take(results[i])
-				}
-			}
-			return err
-		}
+		send := func() error { return f.Finish(r.Stores.Exec(ctx, store, f.Queries...)) }
 		if left--; left > 0 {
 			others.Go(send)
 		} else {

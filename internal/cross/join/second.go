@@ -58,13 +58,13 @@ func (s *secondPass) split(ctx context.Context) (ahead *Probe, beside func() err
 	pipelines := s.pipelines()
 	if f := pipelines[s.plan.home]; f != nil {
 		delete(pipelines, s.plan.home)
-		ahead = &Probe{f.queries[0], func(result wire.Result) bool { return f.takers[0](result) == nil }}
+		ahead = &Probe{f.Queries[0], func(result wire.Result) bool { return f.Finish([]wire.Result{result}, nil) == nil }}
 	}
 	return ahead, func() error { return s.send(ctx, pipelines) }
 }
 
-func (s *secondPass) pipelines() map[int]*pipeline {
-	pipelines := map[int]*pipeline{}
+func (s *secondPass) pipelines() map[int]*wire.Batch {
+	pipelines := map[int]*wire.Batch{}
 	for _, store := range s.stores {
 		var tables []string // that no participant may have written
 		for _, scan := range s.unsettled() {
@@ -72,7 +72,7 @@ func (s *secondPass) pipelines() map[int]*pipeline {
 				tables = append(tables, f.optimistic.table.Qualified)
 			}
 		}
-		pipelineTo(pipelines, store).add(s.bind(s.plan.seconds[store], &fetching{lists: tables != nil}), func(result wire.Result) error {
+		pipelineTo(pipelines, store).Queue(s.bind(s.plan.seconds[store], &fetching{lists: tables != nil}), func(result wire.Result) error {
 			s.note(s.judge(store, tables, result.Rows[0]))
 			return nil
 		})

@@ -129,12 +129,12 @@ func (c *compiler) steadyOpening(p *plan) string {
 }
 
 // expectSteady follows the fetches.
-func (r *runner) expectSteady(p *plan, to *pipeline) {
+func (r *runner) expectSteady(p *plan, to *wire.Batch) {
 	if r.holder != "" {
-		to.add(wire.Text(`SELECT cleave.expect_steady($1, $2, $3)`, r.Token, literal.Array(p.steady.tables), r.holder), nil)
+		to.Queue(wire.Text(`SELECT cleave.expect_steady($1, $2, $3)`, r.Token, literal.Array(p.steady.tables), r.holder), nil)
 	} else {
-		to.add(wire.Query{SQL: "FETCH " + steadyCursor, Once: true}, nil)
+		to.Queue(wire.Query{SQL: "FETCH " + steadyCursor, Once: true}, nil)
 	}
-	to.add(wire.Text("CLOSE "+steadyCursor), nil)
+	to.Queue(wire.Text("CLOSE "+steadyCursor), nil)
 	r.steadyOpen = false
 }

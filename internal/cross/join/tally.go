@@ -93,7 +93,7 @@ func Tally(ctx context.Context, r Request, companions []Companion) (home int, fi
 		each.fetchNothing(p)
 	}
 	for step := range p.steps {
-		pipelines, counts := map[int]*pipeline{}, map[*catalog.Relation]*indexReads{}
+		pipelines, counts := map[int]*wire.Batch{}, map[*catalog.Relation]*indexReads{}
 		for _, each := range runners {
 			if each.tallied(p, step) {
 				each.queueTallies(pipelines, counts, p, step)
@@ -127,7 +127,7 @@ func (r *runner) tallied(p *plan, step int) bool {
 }
 
 // queueTallies queues one step's fetches. Each counts from where the last one of its table has left off.
-func (r *runner) queueTallies(pipelines map[int]*pipeline, counts map[*catalog.Relation]*indexReads, p *plan, step int) {
+func (r *runner) queueTallies(pipelines map[int]*wire.Batch, counts map[*catalog.Relation]*indexReads, p *plan, step int) {
 	for scan, f := range p.fetches {
 		if f.step != step {
 			continue
@@ -136,11 +136,11 @@ func (r *runner) queueTallies(pipelines map[int]*pipeline, counts map[*catalog.R
 		if count == nil {
 			count = new(indexReads)
 			counts[f.table] = count
-			to.add(f.tally.reads, func(result wire.Result) error { *count = parseReads(result.Rows[0][0]); return nil })
+			to.Queue(f.tally.reads, func(result wire.Result) error { *count = parseReads(result.Rows[0][0]); return nil })
 		}
 		q := r.bind(f.tally.query, run)
 		q.ResultFormats = []int16{binaryFormat}
-		to.add(q, func(result wire.Result) error {
+		to.Queue(q, func(result wire.Result) error {
 			if err := run.keep(f, result); err != nil {
 				return err
 			}

@@ -78,12 +78,11 @@ func (sh *share) fireSteps() {
 }
 
 func (sh *share) addFiring(m *member, f *shape.Firing, q wire.Query, take func(wire.Result)) {
-	sh.add(q, take)
-	sh.calls[len(sh.calls)-1].fail = func(e *pgconn.PgError) {
+	sh.addOr(q, take, func(e *pgconn.PgError) {
 		if m.blame(e); m.fate == refused && MayBeTriggers(e) {
 			sh.failedNote = f.FailureNote
 		}
-	}
+	})
 }
 
 // requireUnset fails on a connection that has kept a default which the client's session never had.

@@ -339,8 +339,8 @@ func (r *run) seize() error {
 	return r.eachShare(func(sh *share) error {
 		sh.add(wire.Query{SQL: "SET LOCAL lock_timeout = 100"}, nil)
 		if i := slices.IndexFunc(sh.folds, func(f *fold) bool { return f.steps[r.batch.Seize] != nil }); i >= 0 {
-			sh.add(awaitQuery(sh.folds[i].specs[0], r.batch.Seize), func(found wire.Result) { sh.seizedFrom = readXID(found.Rows[0][1]) })
-			sh.calls[len(sh.calls)-1].fail = func(*pgconn.PgError) { r.outcome.Held = append(r.outcome.Held, r.batch.Seize) }
+			sh.addOr(awaitQuery(sh.folds[i].specs[0], r.batch.Seize), func(found wire.Result) { sh.seizedFrom = readXID(found.Rows[0][1]) },
+				func(*pgconn.PgError) { r.outcome.Held = append(r.outcome.Held, r.batch.Seize) })
 		}
 		sh.lockRows()
 		_, err := sh.send(wire.Query{SQL: "SET LOCAL cleave.batch_spoilt = off"})
@@ -355,7 +355,7 @@ func (r *run) prepareAndDecide(barriers []func(context.Context) error) error {
 	var checks errgroup.Group
 	defer func() { cancel(); _ = checks.Wait() }()
 	checks.Go(func() error {
-		if r.decider.copyRows(); len(r.decider.calls) == 0 {
+		if r.decider.copyRows(); r.decider.outcomes.Empty() {
 			return nil
 		}
 		_, err := r.decider.send()
@@ -416,8 +416,9 @@ func (r *run) decide(id xact.ID, place *place) error {
 	}
 	ids = append(ids, id) // in the order in which their participants are to show
 	r.decider.updateRows()
-	results, err := r.decider.send(wire.Query{SQL: "SET LOCAL lock_timeout = 2000"}, r.Committer.Decide(ids...), wire.Query{SQL: "COMMIT"}) // it may wait for a cut
-	if err = xact.CheckCommit(results, 2, err); err == nil {
+	var commit wire.Result
+	_, err := r.decider.send(wire.Query{SQL: "SET LOCAL lock_timeout = 2000"}, r.Committer.Decide(ids...), wire.Query{SQL: "COMMIT"}.To(&commit)) // it may wait for a cut
+	if err = cmp.Or(err, xact.CheckCommit(commit, nil)); err == nil {
 		crashpoint.Hit("hot/decided")
 	}
 	if r.lap("decide"); err != nil {

@@ -42,7 +42,7 @@ type share struct {
 	replans    bool  // it fires triggers
 	server     int64 // the run of the one that has its locks
 	keys       []*keyCheck
-	calls      []statement // of the pipeline that is being made
+	outcomes   wire.Postponed // of the pipeline that is being made
 	xid        uint32
 	seizedFrom uint32 // the last locker of the row that a careful batch has waited for
 	lockFailed bool
@@ -52,36 +52,22 @@ type share struct {
 	err        error // why it could not be prepared
 }
 
-// statement is one of a pipeline's, with what to do about its outcome.
-type statement struct {
-	take func(wire.Result)
-	fail func(*pgconn.PgError)
-}
+func (sh *share) add(q wire.Query, take func(wire.Result)) { sh.addOr(q, take, nil) }
 
-func (sh *share) add(q wire.Query, take func(wire.Result)) {
-	sh.conn.Queue(&q)
-	sh.calls = append(sh.calls, statement{take: take})
+// addOr is add with what to do if the store refuses that query.
+func (sh *share) addOr(q wire.Query, take func(wire.Result), fail func(*pgconn.PgError)) {
+	sh.conn.Queue(&q, sh.outcomes.Handler(take, fail))
 }
 
 // send sends the pipeline with some last queries, and returns the results of those.
 func (sh *share) send(last ...wire.Query) ([]wire.Result, error) {
-	calls := sh.calls
-	sh.calls = nil
 	results, err := sh.conn.Exec(context.Background(), last...)
 	sh.mu.Lock()
 	defer sh.mu.Unlock()
-	for i, result := range results[:min(len(results), len(calls))] {
-		if calls[i].take != nil {
-			calls[i].take(result)
-		}
-	}
-	if e, ok := err.(*pgconn.PgError); ok && len(results) < len(calls) && calls[len(results)].fail != nil { //nolint:errorlint // wire wraps none
-		calls[len(results)].fail(e)
-	}
-	if err != nil {
+	if sh.outcomes.Deliver(); err != nil {
 		return nil, err
 	}
-	return results[len(calls):], nil
+	return results, nil
 }
 
 // open begins the transaction, takes the locks on tables and keys, and leaves out the members that can no longer commit.
@@ -211,13 +197,12 @@ func (sh *share) copyRows() {
 	}
 	for _, sql := range slices.Sorted(maps.Keys(loads)) {
 		l := loads[sql]
-		sh.conn.QueueCopy(&wire.Query{SQL: sql}, &l.data)
-		sh.calls = append(sh.calls, statement{fail: func(e *pgconn.PgError) {
+		sh.conn.QueueCopy(&wire.Query{SQL: sql}, &l.data, sh.outcomes.Handler(nil, func(e *pgconn.PgError) {
 			if m := copyLine.FindStringSubmatch(e.Where); m != nil {
 				line, _ := strconv.Atoi(m[1])
 				l.owners[min(max(line, 1), len(l.owners))-1].blame(e)
 			}
-		}})
+		}))
 	}
 }
 
@@ -244,13 +229,12 @@ func (sh *share) planFolds() {
 func (sh *share) lockRows() {
 	for _, f := range sh.folds {
 		lock, read := sh.watchOf(f.specs[0].Name()).lockQuery(f.specs[0], f.rows, sh.turn, 0)
-		sh.add(lock, func(r wire.Result) {
+		sh.addOr(lock, func(r wire.Result) {
 			found := read(r)
 			for _, row := range f.rows {
 				sh.sight(row, found[row], f.steps[row])
 			}
-		})
-		sh.calls[len(sh.calls)-1].fail = func(*pgconn.PgError) { sh.lockFailed = true }
+		}, func(*pgconn.PgError) { sh.lockFailed = true })
 	}
 }
 

@@ -69,7 +69,7 @@ func PlanAhead(conn *pool.Conn, token string, setUp []wire.Query, queries ...wir
 		conn.QueueSilent(&setUp[i])
 	}
 	for i := range queries {
-		conn.QueueRelay(&queries[i], wire.Portal{BindOnly: true})
+		conn.QueueRelay(&queries[i], wire.Portal{BindOnly: true}, nil)
 	}
 	if _, err := conn.Exec(context.Background()); err != nil {
 		slog.Debug("cannot plan ahead of a flip", "error", err)

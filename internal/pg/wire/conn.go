@@ -45,6 +45,7 @@ type Conn struct {
 	in        *Reader
 	out       Buffer
 	steps     []step
+	collected Results // for Exec
 	prepared  statementCache
 	cancelKey []byte
 	redial    func(context.Context) (net.Conn, error)

@@ -16,8 +16,8 @@ func (d *CopyData) Add(values [][]byte) {
 }
 
 // QueueCopy adds a COPY FROM STDIN (FORMAT binary) together with its rows, of which there is at least one.
-func (c *Conn) QueueCopy(q *Query, d *CopyData) {
-	c.Queue(q)
+func (c *Conn) QueueCopy(q *Query, d *CopyData, h Handler) {
+	c.Queue(q, h)
 	c.steps[len(c.steps)-1].fed = true
 	c.out.Message('d', binary.BigEndian.AppendUint16(d.bytes, 0xffff))
 	c.out.Message('c', nil)

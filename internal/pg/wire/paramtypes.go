@@ -10,7 +10,7 @@ func (c *Conn) ParamTypes(q Query) ([]uint32, error) {
 	q.Once = true
 	c.QueueDescribe(&q)
 	c.QueueSync()
-	_, err := c.Receive(&oids, nil)
+	err := c.Receive(&oids)
 	for i := 0; i < len(oids) && c.Translator != nil; i++ {
 		oids[i] = c.Translator.ToStore(oids[i])
 	}

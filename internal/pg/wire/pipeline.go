@@ -9,8 +9,10 @@ import (
 
 // A pipeline is the messages that go to the server in one write. Callers queue steps, and Receive sends them and reads
 // every reply. After an error the server skips to the next Sync.
+//
+// Each step carries the Handler of its result, or nil. So any code can add a query to a pipeline that other code sends.
 
-// Sink takes the replies to relayed steps.
+// Sink takes the replies to relayed steps. One that is the Handler of such a step takes that step's, in place of the pipeline's Sink.
 type Sink interface {
 	// Message takes a description, a row or COPY data. The body is valid during the call only.
 	Message(kind byte, body []byte) error
@@ -41,11 +43,11 @@ const Suspended = "\x00suspended"
 type stepKind byte
 
 const (
-	collect  stepKind = iota // its rows go into a Result
-	relay                    // its rows go to the sink, and its tag into a Result
+	collect  stepKind = iota // its rows and notices go into a Result
+	relay                    // they go to the sink, and its tag into a Result
 	describe                 // ends with a row description, which goes to the sink
-	silent                   // leaves no Result
-	bound                    // ends with its Bind, or with the description that it has promised, and leaves a Result
+	silent                   // its notices go to the sink, and its rows into a Result if it has a handler
+	bound                    // ends with its Bind, or with the description that it has promised
 	layout                   // ends with the description of what the next step copies out
 	sync
 )
@@ -59,11 +61,10 @@ type step struct {
 	encoding    string // that its rows are to be converted from, if any
 	fed         bool   // a COPY whose rows have been sent with it
 	undescribed bool   // any description is not for the sink
-	resumed     bool   // it is bound, and leaves its Result to a later step
 	promise     *Promise
 	origins     []Origin
-	into        *Result // takes the rows and the tag of a silent step
-	then        func()  // follows that
+	handler     Handler
+	then        func() // follows a silent step
 }
 
 // QueuePreface adds any Preface now.
@@ -74,11 +75,11 @@ func (c *Conn) QueuePreface() {
 	}
 }
 
-func (c *Conn) queue(kind stepKind, q *Query, p Portal) {
+func (c *Conn) queue(kind stepKind, q *Query, p Portal, h Handler) {
 	if len(q.Params) > 0 {
 		c.QueuePreface()
 	}
-	s := step{kind: kind, origins: q.Origins, reusing: kind == relay && q.Once && q.Reusable == q.SQL && q.SQL != ""}
+	s := step{kind: kind, handler: h, origins: q.Origins, reusing: kind == relay && q.Once && q.Reusable == q.SQL && q.SQL != ""}
 	if kind == relay && q.Promise != nil && q.Promise.SQL == q.SQL {
 		s.promise = q.Promise
 	}
@@ -119,17 +120,24 @@ func (c *Conn) execute(s step, p Portal, binary bool) {
 	c.steps = append(c.steps, s)
 }
 
-// Queue adds a query whose rows come back as a Result.
-func (c *Conn) Queue(q *Query) { c.queue(collect, q, Portal{}) }
+// Queue adds a query whose rows and notices go to h.
+func (c *Conn) Queue(q *Query, h Handler) { c.queue(collect, q, Portal{}, h) }
 
-// QueueSilent adds a query that is run for its effect, and has no Result.
-func (c *Conn) QueueSilent(q *Query) { c.queue(silent, q, Portal{}) }
+// QueueAll adds queries whose results are all collected, for Results.Distribute.
+func (c *Conn) QueueAll(queries []Query, into *Results) {
+	*into = make(Results, 0, len(queries))
+	for i := range queries {
+		c.Queue(&queries[i], into)
+	}
+}
+
+// QueueSilent adds a query that is run for its effect, and whose notices go to the sink.
+func (c *Conn) QueueSilent(q *Query) { c.queue(silent, q, Portal{}, nil) }
 
 // QueueInto is QueueSilent for a query whose answer is wanted as soon as it arrives. That has no tag until it is whole.
 func (c *Conn) QueueInto(q *Query, answer *Result) {
 	*answer = Result{}
-	c.QueueSilent(q)
-	c.steps[len(c.steps)-1].into = answer
+	c.queue(silent, q, Portal{}, answer)
 }
 
 // QueueReport follows QueueSilent. It has then called as soon as that query has succeeded, and not only with the pipeline's other replies.
@@ -138,33 +146,31 @@ func (c *Conn) QueueReport(then func()) {
 	c.out.Message('H', nil)
 }
 
-// QueueRelay adds a query whose rows go to the sink.
-func (c *Conn) QueueRelay(q *Query, p Portal) { c.queue(relay, q, p) }
+// QueueRelay adds a query whose rows go to the sink, and whose tag goes to h.
+func (c *Conn) QueueRelay(q *Query, p Portal, h Handler) { c.queue(relay, q, p, h) }
 
 // QueueBind is the first half of QueueRelay, and QueueResume the second.
 func (c *Conn) QueueBind(q *Query, portal string) {
-	c.queue(relay, q, Portal{Name: portal, BindOnly: true})
-	c.steps[len(c.steps)-1].resumed = true
+	c.queue(relay, q, Portal{Name: portal, BindOnly: true}, nil)
 }
 
 // QueueBeside is QueueInto for a query that must leave the unnamed portal open.
 func (c *Conn) QueueBeside(q *Query, answer *Result) {
 	const portal = "cleave beside"
 	*answer = Result{}
-	c.queue(silent, q, Portal{Name: portal})
-	c.steps[len(c.steps)-1].into = answer
+	c.queue(silent, q, Portal{Name: portal}, answer)
 	c.QueueClosePortal(portal)
 }
 
 // QueueSimple makes a whole pipeline of one statement in the simple protocol, whose rows go to the sink.
-func (c *Conn) QueueSimple(sql string) {
+func (c *Conn) QueueSimple(sql string, h Handler) {
 	c.out.Strings('Q', sql)
 	c.Queued++
-	c.steps = append(c.steps, step{kind: relay}, step{kind: sync})
+	c.steps = append(c.steps, step{kind: relay, handler: h}, step{kind: sync})
 }
 
 // QueueResume asks an open portal for more rows.
-func (c *Conn) QueueResume(p Portal) { c.execute(step{kind: relay}, p, true) }
+func (c *Conn) QueueResume(p Portal, h Handler) { c.execute(step{kind: relay, handler: h}, p, true) }
 
 // QueueDescribe asks for a statement's parameter and row descriptions.
 func (c *Conn) QueueDescribe(q *Query) {
@@ -199,27 +205,33 @@ func (c *Conn) Nudge() {
 	}
 }
 
-// Exec implements Execer. If ctx ends first, the connection is lost.
+// Exec implements Execer. Whatever was queued earlier goes ahead of the queries. If ctx ends first, the connection is lost.
 func (c *Conn) Exec(ctx context.Context, queries ...Query) ([]Result, error) {
-	for i := range queries {
-		c.Queue(&queries[i])
-	}
+	c.QueueAll(queries, &c.collected)
 	c.QueueSync()
+	err := c.receiveWithin(ctx)
+	results := c.collected
+	c.collected = nil
+	return results.Distribute(queries), err
+}
+
+func (c *Conn) receiveWithin(ctx context.Context) error {
 	if ctx.Done() == nil {
-		return c.Receive(nil, nil)
+		return c.Receive(nil)
 	}
 	stop := context.AfterFunc(ctx, func() { _ = c.net.Close() })
-	results, err := c.Receive(nil, make([]Result, 0, len(queries)))
+	err := c.Receive(nil)
 	if !stop() {
 		_ = c.lose(context.Cause(ctx))
 	}
-	return results, err
+	return err
 }
 
-// Receive sends the pipeline, and appends a Result for each step that completes. It returns the first error.
+// Receive sends the pipeline, and calls the handler of each step that completes. It returns the first error.
 // A pipeline that does not end in a Sync must end in COPY FROM.
-func (c *Conn) Receive(sink Sink, results []Result) ([]Result, error) {
-	r := reception{Conn: c, sink: sink, results: results, todo: c.steps}
+func (c *Conn) Receive(sink Sink) error {
+	defer clear(c.steps) // or an idle connection would keep its last handlers in memory
+	r := reception{Conn: c, sink: sink, todo: c.steps}
 	if r.awaitsCopy = c.steps[len(c.steps)-1].kind != sync; r.awaitsCopy {
 		c.out.Message('H', nil)
 		r.todo = append(r.todo, step{kind: sync})
@@ -235,15 +247,15 @@ func (c *Conn) Receive(sink Sink, results []Result) ([]Result, error) {
 	}
 	if err != nil && r.doom != nil {
 		_ = c.lose(err)
-		return r.results, r.doom
+		return r.doom
 	}
 	if err != nil {
-		return r.results, c.lose(err)
+		return c.lose(err)
 	}
 	if r.refusal != nil {
-		return r.results, r.refusal
+		return r.refusal
 	}
-	return r.results, nil
+	return nil
 }
 
 // send writes a long pipeline from another goroutine, as the server may stop reading until its replies are read.

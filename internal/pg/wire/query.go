@@ -26,6 +26,8 @@ type Query struct {
 	// Reusable, if it equals SQL, keeps a relayed query prepared in spite of Once. Its client expects a fresh parse, so the caller
 	// must look out for a schema change that would give its parameters or its columns other types. See Conn.Misbound.
 	Reusable string
+
+	handler Handler // see To
 }
 
 // ParamFormat returns the format of one parameter.
@@ -82,8 +84,8 @@ type Result struct {
 
 // Execer runs queries on one connection.
 type Execer interface {
-	// Exec sends the queries in one pipeline, closed by one Sync. On an error it returns the results of the queries
-	// before the one that failed. A *pgconn.PgError of severity ERROR is the server's refusal; after any other
+	// Exec sends the queries in one pipeline, closed by one Sync. It returns the results of those that have no handler, and on
+	// an error only of those before the one that failed. A *pgconn.PgError of severity ERROR is the server's refusal; after any other
 	// error the connection is lost and the outcome is unknown.
 	Exec(ctx context.Context, queries ...Query) ([]Result, error)
 }

@@ -19,7 +19,6 @@ type reception struct {
 	feeder     Feeder // once a COPY FROM has begun
 	todo       []step
 	current    Result
-	results    []Result
 	refusal    *pgconn.PgError
 	doom       *pgconn.PgError // for which the server is about to end the connection
 	nested     []uint32        // from the Translator
@@ -88,6 +87,13 @@ func (r *reception) take(kind byte, body []byte) error {
 	return nil
 }
 
+func (r *reception) sinkOf(s *step) Sink {
+	if own, ok := s.handler.(Sink); ok {
+		return own
+	}
+	return r.sink
+}
+
 func (r *reception) notice(s *step, e *pgconn.PgError) {
 	if s.reusing && r.prepared.names != nil { // its client expects the notice each time
 		r.prepared.names.Remove(s.statement)
@@ -95,8 +101,8 @@ func (r *reception) notice(s *step, e *pgconn.PgError) {
 	switch {
 	case unmask(e):
 		r.doom = e
-	case r.sink != nil && s.kind != collect:
-		r.sink.Notice((*pgconn.Notice)(e))
+	case s.kind != collect && r.sinkOf(s) != nil:
+		r.sinkOf(s).Notice((*pgconn.Notice)(e))
 	default:
 		r.current.Notices = append(r.current.Notices, (*pgconn.Notice)(e))
 	}
@@ -142,7 +148,7 @@ func (r *reception) takeLayout(kind byte, body []byte) {
 
 func (r *reception) data(to stepKind, kind byte, body []byte) error {
 	switch {
-	case (to == collect || r.todo[0].into != nil) && kind == 'D':
+	case (to == collect || to == silent) && r.todo[0].handler != nil && kind == 'D':
 		f := Fields{Rest: bytes.Clone(body)}
 		r.current.Rows = append(r.current.Rows, convertValues(f.Values(nil), r.todo[0].encoding, toUTF8))
 		return f.Err()
@@ -150,33 +156,28 @@ func (r *reception) data(to stepKind, kind byte, body []byte) error {
 		r.todo = r.todo[1:]
 		return r.sink.Message(kind, body)
 	case to == relay || to == describe:
-		return r.sink.Message(kind, body)
+		return r.sinkOf(&r.todo[0]).Message(kind, body)
 	}
 	return nil
 }
 
 func (r *reception) complete(kind byte, body []byte) error {
-	switch r.todo[0].kind {
-	case sync, describe, layout:
+	s := &r.todo[0]
+	if s.kind == sync || s.kind == describe || s.kind == layout {
 		return ErrMalformed
-	case collect, relay, bound:
-		r.current.Tag = string(bytes.TrimSuffix(body, []byte{0}))
-		if kind == 's' {
-			r.current.Tag = Suspended
-		}
-		if !r.muted && !r.todo[0].resumed {
-			r.results = append(r.results, r.current)
-		}
-	case silent:
-		if then := r.todo[0].then; then != nil {
-			then()
-		}
-		if answer := r.todo[0].into; answer != nil {
-			answer.Rows, answer.Tag = r.current.Rows, string(bytes.TrimSuffix(body, []byte{0}))
-		}
 	}
-	if r.todo[0].tagged && !r.muted {
-		if err := r.sink.Message(kind, body); err != nil {
+	if s.then != nil {
+		s.then()
+	}
+	if s.handler != nil && (!r.muted || s.kind == silent) {
+		r.current.Tag = Suspended
+		if kind != 's' {
+			r.current.Tag = string(bytes.TrimSuffix(body, []byte{0}))
+		}
+		s.handler.Take(r.current)
+	}
+	if s.tagged && !r.muted {
+		if err := r.sinkOf(s).Message(kind, body); err != nil {
 			return err
 		}
 	}
@@ -196,6 +197,9 @@ func (r *reception) fail(e *pgconn.PgError) error {
 	}
 	if unmask(e); r.refusal == nil {
 		r.refusal, r.Misbound = e, r.todo[0].reusing && !r.todo[0].parsing
+		if h, ok := r.todo[0].handler.(errorHandler); ok {
+			h.refused(e)
+		}
 	}
 	if isDeallocated(e) {
 		r.ForgetPrepared()

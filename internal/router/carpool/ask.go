@@ -10,12 +10,12 @@ import (
 )
 
 // Ask queues reads, and has send close the pipeline and receive it. It returns their answers, or nil.
-func Ask(conn *pool.Conn, reads []Read, send func(wire.Sink) ([]wire.Result, error)) []Answer {
+func Ask(conn *pool.Conn, reads []Read, send func(wire.Sink) error) []Answer {
 	return queue(conn, reads).receive(reads, send)
 }
 
 func queue(conn *pool.Conn, reads []Read) *replies {
-	got := replies{text: make(wire.Buffer, 0, 128*len(reads)), ends: make([]int, 0, len(reads)), twins: make([]int, len(reads))}
+	got := replies{text: make(wire.Buffer, 0, 128*len(reads)), ends: make([]int, 0, len(reads)), twins: make([]int, len(reads)), answers: make([]Answer, len(reads))}
 	if i := slices.IndexFunc(reads, func(r Read) bool { return r.Listing != nil }); i >= 0 {
 		conn.QueueInto(reads[i].Listing, &got.listing)
 	}
@@ -31,9 +31,9 @@ func queue(conn *pool.Conn, reads []Read) *replies {
 			continue
 		}
 		if r.Probe != nil {
-			conn.Queue(r.Probe)
+			conn.Queue(r.Probe, &got.answers[i].Probe)
 		}
-		conn.QueueRelay(r.Query, wire.Portal{Describe: r.Describe, Tagged: true})
+		conn.QueueRelay(r.Query, wire.Portal{Describe: r.Describe, Tagged: true}, (*wire.Tag)(&got.answers[i].Tag))
 	}
 	return &got
 }
@@ -44,6 +44,7 @@ type replies struct {
 	ends    []int // of each read's share
 	twins   []int // for each read, an earlier one whose answer it takes, or -1
 	listing wire.Result
+	answers []Answer
 	spoilt  bool
 }
 
@@ -59,22 +60,19 @@ func (r *replies) Message(kind byte, body []byte) error {
 	return nil
 }
 
-func (r *replies) receive(reads []Read, send func(wire.Sink) ([]wire.Result, error)) []Answer {
-	results, err := send(r)
+func (r *replies) receive(reads []Read, send func(wire.Sink) error) []Answer {
+	err := send(r)
 	if err != nil || r.spoilt {
 		return nil
 	}
-	answers, start, ends := make([]Answer, len(reads)), 0, r.ends
-	for i, read := range reads {
+	answers, start, ends := r.answers, 0, r.ends
+	for i := range reads {
 		if twin := r.twins[i]; twin >= 0 {
 			answers[i] = answers[twin]
 			continue
 		}
-		if read.Probe != nil {
-			answers[i].Probe, results = results[0], results[1:]
-		}
-		answers[i].Messages, answers[i].Tag, answers[i].Listing = r.text[start:ends[0]], results[0].Tag, r.listing
-		start, ends, results = ends[0], ends[1:], results[1:]
+		answers[i].Messages, answers[i].Listing = r.text[start:ends[0]], r.listing
+		start, ends = ends[0], ends[1:]
 	}
 	return answers
 }

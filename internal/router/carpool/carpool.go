@@ -190,7 +190,7 @@ func (l *Lane) dispatch(c *Car) {
 }
 
 // Drive queues the car's reads, and has send close the pipeline and receive it. It returns the answer to the caller's own, or nil.
-func (c *Car) Drive(conn *pool.Conn, send func(wire.Sink) ([]wire.Result, error)) *Answer {
+func (c *Car) Drive(conn *pool.Conn, send func(wire.Sink) error) *Answer {
 	defer c.arrive(nil)
 	conn.QueueSilent(&limitQuery)
 	got := queue(conn, c.reads)

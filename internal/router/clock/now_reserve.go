@@ -102,7 +102,7 @@ func (c *Clock) reserve(at *store.Store, queries ...wire.Query) {
 		conn.Release()
 		return
 	}
-	results, err := conn.Exec(ctx, append([]wire.Query{{SQL: c.Tx.Begin}}, queries...)...)
+	results, err := conn.Exec(ctx, append(wire.Ignored(wire.Query{SQL: c.Tx.Begin}), queries...)...)
 	if err != nil {
 		conn.Release()
 		return
@@ -110,7 +110,7 @@ func (c *Clock) reserve(at *store.Store, queries ...wire.Query) {
 	c.Tx.Reserve(c.Tx.Participant(at), conn, began)
 	c.GiveBodiesIn(at, conn.Primary)
 	if c.KeepAwake(conn); queries != nil {
-		c.now = results[len(queries)].Rows[0][0]
+		c.now = results[len(results)-1].Rows[0][0]
 	}
 }
 

@@ -188,7 +188,7 @@ func (c *Clock) describeHarmlessly(p *txn.Participant, q *wire.Query, d *state.D
 		return err
 	}
 	p.Conn().QueueDescribe(q)
-	_, fault := c.Tx.Send(p, d)
+	fault := c.Tx.Send(p, d)
 	if _, err := c.Tx.Exec(p, wire.Query{SQL: `ROLLBACK TO cleave_describe`}, wire.Query{SQL: `RELEASE cleave_describe`}); err != nil {
 		return err
 	}

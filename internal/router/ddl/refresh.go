@@ -60,18 +60,19 @@ func (d *Runner) RefreshAcross(r *state.Request) (string, error) {
 
 func (d *Runner) refill(p *txn.Participant, view string, concurrent bool) error {
 	gently := strconv.FormatBool(concurrent)
+	var begun wire.Result
 	queries := []wire.Query{
 		{SQL: `REFRESH MATERIALIZED VIEW ` + view + ` WITH NO DATA`, Once: true},
-		wire.Text(`SELECT cleave.begin_refill($1, $2, $3, current_user, $4), current_user, pg_catalog.current_setting('role')`, d.Token(), view, d.Login.User, gently),
+		wire.Text(`SELECT cleave.begin_refill($1, $2, $3, current_user, $4), current_user, pg_catalog.current_setting('role')`, d.Token(), view, d.Login.User, gently).To(&begun),
 	}
 	if concurrent {
 		queries = queries[1:]
 	}
-	results, err := d.Tx.Exec(p, queries...)
+	_, err := d.Tx.Exec(p, queries...)
 	if err != nil {
 		return err
 	}
-	row := results[len(results)-1].Rows[0]
+	row := begun.Rows[0]
 	owner, caller, role := string(row[0]), string(row[1]), string(row[2])
 	if owner != caller {
 		err = d.takeRole(owner)

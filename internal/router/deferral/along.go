@@ -33,18 +33,16 @@ func (d *Deferral) execTakingAlong(p *txn.Participant, items []*deferred, querie
 	}
 	r, early := d.waiting, &state.Early{}
 	results, err := d.Tx.ExecAnd(p, queries, early, func() {
-		p.Conn().QueueRelay(&r.Query, r.Portal)
+		p.Conn().QueueRelay(&r.Query, r.Portal, (*wire.Tag)(&early.Tag))
 		p.QueueSchemaCheck(r.Version)
 		*early = state.Early{At: p, Plan: r.Plan, Queued: p.Conn().Queued}
 	})
 	if len(results) < len(queries) || txn.IsLost(err) {
-		return results[:min(len(results), len(queries))], err
+		return results, err
 	}
 	if err != nil && d.keys.HasPending() { // whose check would have come first
-		return results[:len(queries)], errOtherwise("A query has failed before the keys of an answered update could be checked: " + err.Error())
+		return results, errOtherwise("A query has failed before the keys of an answered update could be checked: " + err.Error())
 	}
-	if r.Early, early.Err = early, err; err == nil {
-		early.Tag = results[len(queries)].Tag
-	}
-	return results[:len(queries)], nil
+	r.Early, early.Err = early, err
+	return results, nil
 }

@@ -410,12 +410,14 @@ func isBadValue(err error) bool {
 
 func (d *Deferral) rehearseInside(p *txn.Participant, q wire.Query) (*passenger, error) {
 	undo, release := wire.Query{SQL: "ROLLBACK TO cleave_rehearsal"}, wire.Query{SQL: "RELEASE cleave_rehearsal"} // it keeps no lock, like any other
-	results, err := d.Tx.Exec(p, wire.Query{SQL: "SAVEPOINT cleave_rehearsal"}, q, undo, release, wire.Query{SQL: `SELECT cleave.last_disturbance()`})
+	var saved, rehearsed, disturbance wire.Result
+	_, err := d.Tx.Exec(p, wire.Query{SQL: "SAVEPOINT cleave_rehearsal"}.To(&saved), q.To(&rehearsed), undo, release,
+		wire.Query{SQL: `SELECT cleave.last_disturbance()`}.To(&disturbance))
 	if err == nil {
 		p.Drew = true
-		return &passenger{results: results[1:2], seen: seenBy(p.Store, p.Conn(), results[4])}, nil
+		return &passenger{results: []wire.Result{rehearsed}, seen: seenBy(p.Store, p.Conn(), disturbance)}, nil
 	}
-	if len(results) != 1 || !state.IsFaultOfValues(err) && !strings.HasPrefix(sqlstate.Of(err), "23") && !shape.IsOutdated(err) {
+	if !saved.Completed() || rehearsed.Completed() || !state.IsFaultOfValues(err) && !strings.HasPrefix(sqlstate.Of(err), "23") && !shape.IsOutdated(err) {
 		return nil, err
 	}
 	_, undone := d.Tx.Exec(p, undo, release)

@@ -75,8 +75,8 @@ func (d *Deferral) runDeferredAt(p *txn.Participant, items []*deferred) error {
 		return err
 	}
 	before, after := d.unbury(items[0])
-	results, err := d.execTakingAlong(p, items, slices.Concat(before, queries, after))
-	if results = results[min(len(before), len(results)):]; len(results) < len(items) {
+	results, err := d.execTakingAlong(p, items, slices.Concat(wire.Ignored(before...), queries, after))
+	if len(results) < len(items) {
 		items[len(results)].noteFailure(err)
 	}
 	if err != nil && before != nil {

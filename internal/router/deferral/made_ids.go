@@ -84,12 +84,13 @@ func (d *Deferral) rehearseInTurn(at *store.Store, q wire.Query) (p *passenger, 
 		}
 		d.use.queueDiscard(conn)
 		drop := wire.Text(dropBaton, strconv.FormatInt(k.baton, 10))
-		results, err := conn.Exec(context.Background(), wire.Text(beginRehearsals, d.Tx.View.Epochs), q, drop)
+		var disturbance wire.Result
+		results, err := conn.Exec(context.Background(), wire.Text(beginRehearsals, d.Tx.View.Epochs).To(&disturbance), q, drop.To(wire.Ignore))
 		if err != nil {
 			conn.Close()
 			return err
 		}
-		p.results, p.seen = results[1:2], seenBy(at, conn, results[0])
+		p.results, p.seen = results, seenBy(at, conn, disturbance)
 		return nil
 	})
 	d.queue.Drawn(k.turns, false)

@@ -234,7 +234,7 @@ func (d *Deferral) boardRiders() error {
 		if err != nil {
 			return err
 		}
-		if err := d.Tx.Carry(p, slices.Concat([]wire.Query{limit(riderPatience)}, queries, []wire.Query{limit(d.Env.Timeouts.Lock)}), riderFailed); err != nil {
+		if err := d.Tx.WriteAtCommit(p, slices.Concat([]wire.Query{limit(riderPatience)}, queries, []wire.Query{limit(d.Env.Timeouts.Lock)}), riderFailed); err != nil {
 			return err
 		}
 	}

@@ -118,13 +118,13 @@ func parties(aboard []*passenger) (all []party) {
 
 func (all party) mayScan() bool { return all[0].joint == nil }
 
-func (all party) queue(conn *pool.Conn) {
+func (all party) queue(conn *pool.Conn, results *wire.Results) {
 	for _, p := range all {
 		p.queueDiscard(conn)
 	}
 	if len(all) == 1 {
 		for i := range all[0].queries {
-			conn.Queue(&all[0].queries[i])
+			conn.Queue(&all[0].queries[i], results)
 		}
 		return
 	}
@@ -132,7 +132,7 @@ func (all party) queue(conn *pool.Conn) {
 	for i, p := range all {
 		each[i] = &p.queries[0]
 	}
-	conn.Queue(new(all[0].joint.Bind(each)))
+	conn.Queue(new(all[0].joint.Bind(each)), results)
 }
 
 func (all party) take(results []wire.Result) {
@@ -158,24 +158,23 @@ func (d *Deferral) sendShuttle(at *store.Store, settings *pool.Settings, aboard 
 		setUp.SQL = beginKeyed
 	}
 	for len(aboard) > 0 {
-		var results []wire.Result
+		var results wire.Results
 		var seen batch.Seen
 		kept, began := false, time.Now()
 		err := d.Tx.Outside(at, d.Login, settings, func(conn *pool.Conn) (err error) {
-			conn.Queue(&setUp)
+			results = nil
+			conn.Queue(&setUp, wire.HandlerFunc(func(r wire.Result) { seen = seenBy(at, conn, r) }))
 			var shown []string
 			for _, all := range aboard {
-				all.queue(conn)
+				all.queue(conn, &results)
 				for _, p := range all {
 					p.defaults, shown = conn.Defaults, with(shown, p.shows...)
 				}
 			}
 			areKept := d.Tx.QueueKeeping(at, conn, shown)
 			conn.QueueSync()
-			if results, err = conn.Receive(nil, make([]wire.Result, 0, 1+len(aboard))); len(results) > 0 {
-				seen, results = seenBy(at, conn, results[0]), results[1:]
-			}
-			kept = err == nil && areKept(results)
+			err = conn.Receive(nil)
+			kept = err == nil && areKept()
 			return err
 		})
 		code := sqlstate.Of(err)

@@ -228,7 +228,7 @@ func (h *HotRows) describeOn(conn *pool.Conn, v *view.View, sql string, oids []u
 	conn.QueueSilent(new(wire.Text(beginRehearsals+", cleave.show_trees($2)", v.Epochs, h.Token())))
 	conn.QueueDescribe(&wire.Query{SQL: sql, ParamOIDs: oids, Once: true})
 	conn.QueueSync()
-	_, err := conn.Receive(told, nil)
+	err := conn.Receive(told)
 	if err != nil {
 		return nil, err
 	}

@@ -266,11 +266,11 @@ func (d *Deferral) lockRows(item *deferred) (versions []uint32, own uint32, err 
 	p := d.Tx.Participant(item.at)
 	p.Locker = true
 	spec, rows := item.script.probe.Spec, rowsOf(item)
-	results, err := d.Tx.Exec(p, append([]wire.Query{txn.EnterQuery(item.table.Group)}, d.queue.LockQueries(d.Token(), spec, rows)...)...)
+	results, err := d.Tx.Exec(p, append([]wire.Query{txn.EnterQuery(item.table.Group).To(wire.Ignore)}, d.queue.LockQueries(d.Token(), spec, rows)...)...)
 	if err != nil {
 		return nil, 0, answeredEarly(err)
 	}
-	if versions, own = d.queue.TakeLocks(spec, rows, p.Conn(), results[1:]); slices.Contains(versions, 0) {
+	if versions, own = d.queue.TakeLocks(spec, rows, p.Conn(), results); slices.Contains(versions, 0) {
 		return nil, 0, errPassed
 	}
 	return versions, own, nil

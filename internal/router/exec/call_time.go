@@ -15,7 +15,7 @@ func (x *Executor) timeByBind(p *txn.Participant, r *state.Request) error {
 	r.Query.Once = false
 	p.Conn().QueueSilent(&wire.Query{SQL: `SET cleave.statement = 'call'`})
 	p.Conn().QueueDescribe(&r.Query)
-	_, err := x.Tx.Send(p, onlyNotices{&x.relay})
+	err := x.Tx.Send(p, onlyNotices{&x.relay})
 	return err
 }
 

@@ -92,7 +92,7 @@ func (x *Executor) runAction(p *txn.Participant, r *state.Request, queries []wir
 	x.queueAfterUses(p, r)
 	x.QueueSchemaCheck(p, r)
 	x.Attempt.Outplanned = false
-	_, err := x.Tx.Send(p, &x.relay)
+	err := x.Tx.Send(p, &x.relay)
 	if err = x.Tx.Confirm(txn.Run{At: p.Store, Routed: x.Tx.View, Plan: r.Plan}, x.confirmScans(err)); err != nil {
 		x.NoteFailed(p, r)
 		return err

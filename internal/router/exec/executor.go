@@ -109,6 +109,6 @@ func (x *Executor) CountSavepoint(p *txn.Participant) { x.conns.Of(p).ranAhead++
 func (x *Executor) DescribePortal(p *txn.Participant, name string) error {
 	p.Conn().QueueDescribePortal(name, x.Cursors[name].Origins)
 	x.relay.simple = false
-	_, err := x.Tx.Send(p, &x.relay)
+	err := x.Tx.Send(p, &x.relay)
 	return err
 }

@@ -349,14 +349,12 @@ func (a *across) exec(at int, queries []wire.Query) ([]wire.Result, error) {
 		return a.send(p, queries)
 	}
 	// Fetches stay prepared, also for a statement that its client has planned each time.
-	results, err := a.send(p, append([]wire.Query{discardPlans}, queries...))
-	if len(results) == 0 {
-		return nil, err
-	}
-	if p.Conn() != nil {
+	var discarded wire.Result
+	results, err := a.send(p, append([]wire.Query{discardPlans.To(&discarded)}, queries...))
+	if discarded.Completed() && p.Conn() != nil {
 		p.Conn().PlannedFor = a.x.PID
 	}
-	return results[1:], err
+	return results, err
 }
 
 func (a *across) send(p *txn.Participant, queries []wire.Query) ([]wire.Result, error) {
@@ -367,8 +365,8 @@ func (a *across) send(p *txn.Participant, queries []wire.Query) ([]wire.Result, 
 	if err := x.Tx.OpenAlone(p); err != nil {
 		return nil, err
 	}
-	for i := range queries {
-		p.Conn().Queue(&queries[i])
-	}
-	return x.Tx.Send(p, nil)
+	var all wire.Results
+	p.Conn().QueueAll(queries, &all)
+	err := x.Tx.Send(p, nil)
+	return all.Distribute(queries), err
 }

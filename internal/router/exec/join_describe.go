@@ -13,8 +13,8 @@ import (
 	"cleave/internal/store/pool"
 )
 
-// consult is txn.Tx.Consult, beginning with one store.
-func (a *across) consult(at int, queue func(*pool.Conn), sink wire.Sink) ([]wire.Result, error) {
+// consulted returns the participants for txn.Tx.Consult, beginning with one store's.
+func (a *across) consulted(at int) ([]*txn.Participant, error) {
 	if err := a.connect(); err != nil {
 		return nil, err
 	}
@@ -24,21 +24,30 @@ func (a *across) consult(at int, queue func(*pool.Conn), sink wire.Sink) ([]wire
 			all = append(all, a.participants[other])
 		}
 	}
+	return all, nil
+}
+
+func (a *across) consult(at int, queue func(*pool.Conn), sink wire.Sink) error {
+	all, err := a.consulted(at)
+	if err != nil {
+		return err
+	}
 	return a.x.Tx.Consult(all, queue, sink)
 }
 
 func (a *across) askOfView(_ context.Context, at int, queries ...wire.Query) ([]wire.Result, error) {
-	return a.consult(at, func(conn *pool.Conn) {
-		for i := range queries {
-			conn.Queue(&queries[i])
-		}
-	}, nil)
+	all, err := a.consulted(at)
+	if err != nil {
+		return nil, err
+	}
+	_, results, err := a.x.Tx.ConsultWith(all, queries)
+	return results, err
 }
 
 func (a *across) ParamTypes(_ context.Context, at int, q wire.Query) ([]uint32, error) {
 	q.Once = true
 	var d state.Description
-	if _, err := a.consult(at, func(conn *pool.Conn) { conn.QueueDescribe(&q) }, &d); err != nil {
+	if err := a.consult(at, func(conn *pool.Conn) { conn.QueueDescribe(&q) }, &d); err != nil {
 		return nil, err
 	}
 	var types pgproto3.ParameterDescription
@@ -55,9 +64,9 @@ func (a *across) origins(_ context.Context, at int, q wire.Query) ([]wire.Origin
 	var err error
 	describe := func(conn *pool.Conn) { conn.QueueDescribe(&q) }
 	if tx, first := &a.x.Tx, a.x.Stores.First(); tx.ChangedSchema && tx.BegunAt(first) { // no other store's OIDs for what it has made can be translated yet
-		_, err = tx.Consult([]*txn.Participant{tx.Participant(first)}, describe, &d)
+		err = tx.Consult([]*txn.Participant{tx.Participant(first)}, describe, &d)
 	} else {
-		_, err = a.consult(at, describe, &d)
+		err = a.consult(at, describe, &d)
 	}
 	if err != nil {
 		return nil, err

@@ -50,16 +50,16 @@ func (a *across) execHeld(at int, queries []wire.Query) ([]wire.Result, error) {
 
 // execHolding runs a holdQuery between other queries, and returns their results.
 func (a *across) execHolding(at int, before, after []wire.Query) ([]wire.Result, error) {
-	results, err := a.exec(at, slices.Concat(before, []wire.Query{a.holdQuery(at)}, after))
-	n := len(before)
-	if len(results) <= n || len(results[n].Rows) == 0 {
+	var held wire.Result
+	results, err := a.exec(at, slices.Concat(before, []wire.Query{a.holdQuery(at).To(&held)}, after))
+	if len(held.Rows) == 0 {
 		return nil, err
 	}
-	outdated := a.checkHeld(at, results[n])
+	outdated := a.checkHeld(at, held)
 	if outdated != nil && err != nil && a.participants[at].Begun() {
 		return nil, errFailedByOldPlan()
 	}
-	return slices.Delete(results, n, n+1), cmp.Or(outdated, err)
+	return results, cmp.Or(outdated, err)
 }
 
 // held returns, as arrays, the statement's tables in a store and their lock modes, and what cleave.traces is to check.

@@ -213,7 +213,7 @@ func (a *across) evaluateAll(r *state.Request, home int, finals []wire.Query, de
 			reads = append(reads, carpool.Read{Query: &finals[i], Describe: described[i], Shareable: strategy.SameForAll(r.Plan)})
 		}
 	}
-	got := carpool.Ask(at.Conn(), reads, func(to wire.Sink) ([]wire.Result, error) {
+	got := carpool.Ask(at.Conn(), reads, func(to wire.Sink) error {
 		x.QueueSchemaCheck(at, r)
 		return x.Tx.Send(at, to)
 	})

@@ -90,11 +90,12 @@ func (a *across) execStamped(s *stamp, at int, queries []wire.Query) ([]wire.Res
 	if passed == nil {
 		return a.renewStamp(s, at, queries)
 	}
-	results, err := a.exec(at, append([]wire.Query{s.lock, s.query}, queries...))
-	if len(results) >= 2 && len(results[1].Rows) > 0 && string(results[1].Rows[0][0]) == *passed {
-		return results[2:], err
+	var found wire.Result
+	results, err := a.exec(at, append([]wire.Query{s.lock.To(wire.Ignore), s.query.To(&found)}, queries...))
+	if len(found.Rows) > 0 && string(found.Rows[0][0]) == *passed {
+		return results, err
 	}
-	if code := sqlstate.Of(err); len(results) < 2 {
+	if code := sqlstate.Of(err); !found.Completed() {
 		if !strings.HasPrefix(code, "42") && !strings.HasPrefix(code, "3F") && (code != sqlstate.LockNotAvailable || a.snapshotted == nil) {
 			return nil, err
 		}
@@ -114,12 +115,13 @@ func (a *across) execStamped(s *stamp, at int, queries []wire.Query) ([]wire.Res
 
 // renewStamp is execHolding, and keeps the stamp that it has passed under.
 func (a *across) renewStamp(s *stamp, at int, queries []wire.Query) ([]wire.Result, error) {
-	results, err := a.execHolding(at, []wire.Query{s.query}, queries)
+	var found wire.Result
+	results, err := a.execHolding(at, []wire.Query{s.query.To(&found)}, queries)
 	if err != nil {
 		return nil, err
 	}
-	if failed := s.failed.Load(); len(results[0].Rows) > 0 && (failed == nil || time.Since(*failed) > stampRest) {
-		s.passed.Store(new(string(results[0].Rows[0][0])))
+	if failed := s.failed.Load(); len(found.Rows) > 0 && (failed == nil || time.Since(*failed) > stampRest) {
+		s.passed.Store(new(string(found.Rows[0][0])))
 	}
-	return results[1:], nil
+	return results, nil
 }

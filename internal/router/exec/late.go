@@ -123,7 +123,7 @@ func (x *Executor) fireLate(p *txn.Participant) error {
 	for i := range queries {
 		p.Conn().QueueSilent(&queries[i])
 	}
-	_, err := x.Tx.Send(p, &x.relay)
+	err := x.Tx.Send(p, &x.relay)
 	if err = x.Tx.Confirm(txn.Run{At: p.Store, Routed: x.Tx.View, Plan: txn.AnyCode}, err); err != nil {
 		_, err = x.Tx.Diagnose(x.ExplainPlaceholder(p.Store, &state.Request{Statement: analyze.Statement{Plan: &analyze.Plan{}}}, err), []*store.Store{p.Store}, x.Tx.View)
 		return err

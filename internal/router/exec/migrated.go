@@ -45,7 +45,7 @@ func (x *Executor) checkSchemaAfter(p *txn.Participant, r *state.Request, err er
 		return err
 	}
 	p.QueueSchemaCheck(r.Version)
-	_, err = x.Tx.Send(p, &x.relay)
+	err = x.Tx.Send(p, &x.relay)
 	return err
 }
 
@@ -211,7 +211,7 @@ func (x *Executor) planAgain(p *txn.Participant, r *state.Request) (err error) {
 	x.noteLasting(p, r)
 	x.noteNotifies(p, r)
 	state.QueueGuardWaitAfter(p, r)
-	_, err = x.Tx.Send(p, nil)
+	err = x.Tx.Send(p, nil)
 	return err
 }
 

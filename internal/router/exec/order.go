@@ -98,7 +98,7 @@ func (x *Executor) bindInOrder(p *txn.Participant, r *state.Request) error {
 		p.Conn().QueueInto(&listingQuery, &l.Before)
 		p.Conn().QueueBind(&r.Query, r.Portal.Name)
 		p.Conn().QueueBeside(&listingQuery, &l.After)
-		if _, err = x.Tx.Send(p, sink); err == nil {
+		if err = x.Tx.Send(p, sink); err == nil {
 			before, after = l.Parse()
 		}
 		sink = nil // the client has had its notices
@@ -136,15 +136,15 @@ func queueQuery(conn *wire.Conn, r *state.Request) {
 	}
 	switch {
 	case r.InOrder != nil:
-		conn.QueueResume(r.Portal)
+		conn.QueueResume(r.Portal, &r.Tag)
 	case l == nil || !l.Twice:
-		conn.QueueRelay(&r.Query, r.Portal)
+		conn.QueueRelay(&r.Query, r.Portal, &r.Tag)
 	case r.Kind == analyze.Declare || r.Portal.BindOnly:
-		conn.QueueRelay(&r.Query, r.Portal)
+		conn.QueueRelay(&r.Query, r.Portal, &r.Tag)
 		conn.QueueBeside(&listingQuery, &l.After)
 	default:
 		conn.QueueBind(&r.Query, r.Portal.Name)
 		conn.QueueBeside(&listingQuery, &l.After)
-		conn.QueueResume(r.Portal)
+		conn.QueueResume(r.Portal, &r.Tag)
 	}
 }

@@ -66,7 +66,7 @@ func (x *Executor) runPoint(p *txn.Participant, r *state.Request) (string, error
 			defer lane.Leave(place)
 			return x.runAlone(p, r)
 		}
-		answer = car.Drive(p.Conn(), func(to wire.Sink) ([]wire.Result, error) {
+		answer = car.Drive(p.Conn(), func(to wire.Sink) error {
 			defer lane.Leave(place)
 			p.CloseRead(r.Version)
 			return x.Tx.Receive(p, to)

@@ -23,25 +23,22 @@ type relay struct {
 	drawing *sequences.Drawing // set while it receives an answer that may show ids
 }
 
-// receive sends the participant's pipeline, in which one step is relayed, and returns that step's tag.
+// receive sends the participant's pipeline, in which r is relayed, and returns its tag.
 func (rl *relay) receive(p *txn.Participant, r *state.Request) (string, error) {
 	rl.simple, rl.x.answer.from = r.Simple, p
 	rl.drawing = rl.x.Sequences.BeginDrawing(p)
-	results, err := rl.x.Tx.Receive(p, rl)
+	err := rl.x.Tx.Receive(p, rl)
 	err, rl.drawing = rl.drawing.End(err), nil
 	if rl.copying != nil {
 		if err = cmp.Or(err, rl.endFeeding()); err == nil && rl.x.Attempt.Copied.Found() {
 			err = rl.x.Clock.ReadIn(p.Store)
 		}
 	}
-	if r.Probe != nil && len(results) > 0 {
-		r.ProbeHolds, results = r.Probe.Holds(results[0]), results[1:]
-	}
 	if err = rl.x.confirmScans(err); err != nil {
 		return "", err
 	}
-	rl.x.TakeReadBacks(r, results[1:])
-	return results[0].Tag, nil
+	r.ReadBacks.Deliver()
+	return string(r.Tag), nil
 }
 
 func (rl *relay) Message(kind byte, body []byte) error {

@@ -17,11 +17,12 @@ func (x *Executor) runSimple(p *txn.Participant, r *state.Request) (string, erro
 		return "", err
 	}
 	x.QueueAhead(p, r)
-	if _, err := x.Tx.Send(p, nil); err != nil {
+	if err := x.Tx.Send(p, nil); err != nil {
 		return "", err
 	}
-	p.Conn().QueueSimple(r.Query.SQL)
-	tag, err := x.relay.receive(p, &state.Request{Simple: true})
+	simple := &state.Request{Simple: true}
+	p.Conn().QueueSimple(r.Query.SQL, &simple.Tag)
+	tag, err := x.relay.receive(p, simple)
 	if err == nil && x.hidesUses(p, r) {
 		_, err = x.Tx.Exec(p, x.ConfirmUses())
 	}

@@ -251,7 +251,7 @@ func (x *Executor) queueStatement(p *txn.Participant, r *state.Request) error {
 
 func (x *Executor) queueItself(p *txn.Participant, r *state.Request) {
 	if r.Probe != nil {
-		p.Conn().Queue(&r.Probe.Query)
+		p.Conn().Queue(&r.Probe.Query, r.ProbeHandler())
 	}
 	queueQuery(p.Conn().Conn, r)
 	x.Deferral.QueueDrawn(p)
@@ -290,7 +290,7 @@ func (x *Executor) RunSelfCommitting(p *txn.Participant, r *state.Request) (tag 
 		}
 		x.QueueAhead(p, r)
 		if x.queueDecoys(p, r); r.Commits { // from PostgreSQL 18, a procedure can commit only if it comes first in its pipeline
-			if _, err := x.Tx.Send(p, nil); err != nil {
+			if err := x.Tx.Send(p, nil); err != nil {
 				return err
 			}
 		}
@@ -348,10 +348,10 @@ func (x *Executor) Resume(p *txn.Participant, portal wire.Portal) (string, error
 	}
 	fetch := &state.Request{Statement: analyze.Statement{Plan: &analyze.Plan{Kind: analyze.Fetch}}}
 	x.queueBeforeUses(p, fetch)
-	p.Conn().QueueResume(portal)
+	p.Conn().QueueResume(portal, &fetch.Tag)
 	x.queueAfterUses(p, fetch)
 	p.Conn().QueueSync()
-	tag, err := x.relay.receive(p, &state.Request{})
+	tag, err := x.relay.receive(p, fetch)
 	if err != nil {
 		return "", x.ConfirmFailure(err)
 	}
@@ -364,23 +364,14 @@ func (x *Executor) Resume(p *txn.Participant, portal wire.Portal) (string, error
 
 // QueueReadBacks ends a statement's pipeline with the queries for its time and its draws, if those are wanted.
 func (x *Executor) QueueReadBacks(p *txn.Participant, r *state.Request) {
-	if r.ReadsTime = r.Kind != analyze.CopyIn && x.Clock.StartClock(p, r); r.ReadsTime {
-		p.Conn().Queue(&clock.NowQuery)
+	r.ReadBacks = wire.Postponed{}
+	if r.Kind != analyze.CopyIn && x.Clock.StartClock(p, r) {
+		p.Conn().Queue(&clock.NowQuery, r.ReadBacks.Handler(x.Clock.TakeTime, nil))
 	}
-	if r.ReadsDrawn = x.Sequences.ReadsBackAtOnce(r); r.ReadsDrawn {
-		drawn := sequences.DrawnQuery(r.Plan)
-		p.Conn().Queue(&drawn)
-	}
-}
-
-// TakeReadBacks takes the results that follow the statement's own.
-func (x *Executor) TakeReadBacks(r *state.Request, results []wire.Result) {
-	if r.ReadsTime {
-		x.Clock.TakeTime(results[0])
-	}
-	if r.ReadsDrawn {
-		drawn := results[len(results)-1]
-		x.Sequences.KeepDrawn(drawn)
-		r.RanAt.DrewNothing = r.Alone && !r.State.Discards && len(drawn.Rows) == 0
+	if x.Sequences.ReadsBackAtOnce(r) {
+		p.Conn().Queue(new(sequences.DrawnQuery(r.Plan)), r.ReadBacks.Handler(func(drawn wire.Result) {
+			x.Sequences.KeepDrawn(drawn)
+			r.RanAt.DrewNothing = r.Alone && !r.State.Discards && len(drawn.Rows) == 0
+		}, nil))
 	}
 }

@@ -16,7 +16,7 @@ import (
 // excludeBatches comes before those last two, which may run only where no table has an xmin to give away.
 func (x *Executor) excludeBatches(p *txn.Participant, until wire.Query) error {
 	p.Conn().QueueSilent(&until)
-	if _, err := x.Tx.Send(p, nil); err != nil {
+	if err := x.Tx.Send(p, nil); err != nil {
 		return err
 	}
 	table, err := x.Versions.AnyBatched(x.Tx.Context(), p.Store, x.Tracker.Latest().Catalog)

@@ -55,7 +55,7 @@ func (x *Executor) hearingSignals(conn *pool.Conn, work func() (string, error)) 
 	conn.QueueSync()
 	go func() {
 		defer close(awake)
-		_, _ = conn.Receive(asleep, nil)
+		_ = conn.Receive(asleep)
 		select {
 		case <-finished:
 		default:

@@ -138,9 +138,9 @@ func (x *Executor) readOn(sb *store.Standby, p *txn.Participant, r *state.Reques
 			for _, guard := range x.Tx.ReadGuards(p, r.Reads) {
 				conn.QueueSilent(&guard)
 			}
-			conn.QueueRelay(&r.Query, wire.Portal{BindOnly: true}) // which takes its snapshot
+			conn.QueueRelay(&r.Query, wire.Portal{BindOnly: true}, nil) // which takes its snapshot
 			conn.QueueSync()
-			if _, err = x.Tx.Receive(there, &x.relay); err == nil {
+			if err = x.Tx.Receive(there, &x.relay); err == nil {
 				err = sb.RequireAt(x.Tx.Context(), moment)
 			}
 			if err != nil {
@@ -150,7 +150,7 @@ func (x *Executor) readOn(sb *store.Standby, p *txn.Participant, r *state.Reques
 		if err != nil {
 			return false, err
 		}
-		conn.QueueResume(r.Portal)
+		conn.QueueResume(r.Portal, &r.Tag)
 		conn.QueueSilent(&wire.Query{SQL: `COMMIT`})
 		there.CloseRead(r.Version)
 		tag, err = x.relay.receive(there, r)

@@ -99,12 +99,12 @@ func (s *session) spellConstants(st *statement, tree *pg.Node, constants []*pg.N
 		"datestyle": st.reading.DateStyle, "intervalstyle": st.reading.IntervalStyle,
 	}, true)
 	err := s.Tx.Aside(s.Tracker.AnyStore(), s.Login, s.Settings, func(conn *pool.Conn) error {
-		results, err := conn.Exec(s.Life, slices.Concat(then, readings)...)
+		results, err := conn.Exec(s.Life, slices.Concat(wire.Ignored(then...), readings)...)
 		if err != nil {
 			return err
 		}
 		for i, n := range constants {
-			n.GetAConst().GetSval().Sval = string(results[len(then)+i].Rows[0][0])
+			n.GetAConst().GetSval().Sval = string(results[i].Rows[0][0])
 		}
 		return nil
 	})

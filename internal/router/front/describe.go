@@ -173,14 +173,14 @@ func (s *session) describeInside(p *txn.Participant, st *statement, q *wire.Quer
 		}
 	}
 	if all := s.withOtherOwners(p, st); len(all) > 1 {
-		_, err := s.Tx.Consult(all, func(conn *pool.Conn) { conn.QueueDescribe(q) }, d)
+		err := s.Tx.Consult(all, func(conn *pool.Conn) { conn.QueueDescribe(q) }, d)
 		return err
 	}
 	if err := s.Tx.Open(p); err != nil {
 		return err
 	}
 	p.Conn().QueueDescribe(q)
-	_, err := s.Tx.Send(p, d)
+	err := s.Tx.Send(p, d)
 	return err
 }
 

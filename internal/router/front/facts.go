@@ -185,12 +185,13 @@ func (f *factSources) Startup() (string, error) {
 	shown := wire.Text(`SELECT name, setting, source FROM pg_catalog.pg_settings
 		WHERE pg_catalog.lower(name) OPERATOR(pg_catalog.=) ANY (pg_catalog.string_to_array($1, ','))`, strings.Join(names, ","))
 	err := s.Tx.Outside(s.Stores.First(), s.Login, pool.NewSettings(nil), func(conn *pool.Conn) error {
-		results, err := conn.Exec(s.Tx.Context(), slices.Concat([]wire.Query{shown}, pool.Assignments(startup, true), []wire.Query{shown})...)
+		var before, after wire.Result
+		_, err := conn.Exec(s.Tx.Context(), slices.Concat([]wire.Query{shown.To(&before)}, pool.Assignments(startup, true), []wire.Query{shown.To(&after)})...)
 		if err != nil {
 			return err
 		}
-		for i, row := range results[len(results)-1].Rows {
-			name, source := string(row[0]), string(results[0].Rows[i][2])
+		for i, row := range after.Rows {
+			name, source := string(row[0]), string(before.Rows[i][2])
 			switch lower := strings.ToLower(name); {
 			case sources[lower] == state.SetByClient:
 				source = "session"

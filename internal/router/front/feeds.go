@@ -121,8 +121,8 @@ func (f *feed) dial(at *store.Store, params map[string]string) (*wire.Conn, erro
 	if err != nil {
 		return nil, err
 	}
-	conn.QueueSimple(feedMark)
-	if _, err := conn.Receive(nil, nil); err != nil {
+	conn.QueueSimple(feedMark, nil)
+	if err := conn.Receive(nil); err != nil {
 		conn.Close()
 		return nil, err
 	}

@@ -124,7 +124,7 @@ func (c *convoy) Tables() (read []*catalog.Relation) {
 func (c *convoy) Queue(conn *wire.Conn) {
 	for i := range c.followers {
 		f := &c.followers[i]
-		conn.QueueRelay(&f.query, wire.Portal{Describe: f.describe, Tagged: true})
+		conn.QueueRelay(&f.query, wire.Portal{Describe: f.describe, Tagged: true}, nil)
 	}
 }
 

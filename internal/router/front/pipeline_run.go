@@ -143,11 +143,10 @@ func (w *writes) send(l *leg, end int, keys *foreignkey.Pipeline) (int, error) {
 		}
 		w.queue(l, steps)
 		writePipelines.Inc()
-		results, err := s.Tx.Send(p, sink)
-		if err != nil {
+		if err := s.Tx.Send(p, sink); err != nil {
 			return "", err
 		}
-		s.executor.TakeReadBacks(whole, results[len(steps):])
+		whole.ReadBacks.Deliver()
 		return "", nil
 	})
 	if errors.Is(err, txn.ErrMarksChanged) {
@@ -169,7 +168,7 @@ func (w *writes) queue(l *leg, steps []*write) {
 	}
 	for _, st := range steps {
 		st.RanAt = p
-		p.Conn().QueueRelay(&st.Query, wire.Portal{Describe: st.Portal.Describe, Tagged: true})
+		p.Conn().QueueRelay(&st.Query, wire.Portal{Describe: st.Portal.Describe, Tagged: true}, nil)
 	}
 	s.executor.QueueReadBacks(p, whole)
 	if l.parents {

@@ -15,7 +15,6 @@ import (
 	"cleave/internal/router/state"
 	"cleave/internal/router/txn"
 	"cleave/internal/sql/analyze"
-	"cleave/internal/store/pool"
 )
 
 // PREPARE makes the same kind of statement as the protocol's Parse, so no store's connection keeps anything of it.
@@ -67,13 +66,7 @@ func (s *session) execOrConsult(all []*txn.Participant, queries ...wire.Query) (
 		results, err = s.Tx.Exec(p, queries...)
 		return p, results, err
 	}
-	results, err = s.Tx.Consult(all, func(conn *pool.Conn) {
-		p = all[slices.IndexFunc(all, func(p *txn.Participant) bool { return p.Conn() == conn })]
-		for i := range queries {
-			conn.Queue(&queries[i])
-		}
-	}, nil)
-	return p, results, err
+	return s.Tx.ConsultWith(all, queries)
 }
 
 // preparedText returns the statement inside a PREPARE, which the parser has accepted.

@@ -279,12 +279,11 @@ func (k keyTx) Exec(ctx context.Context, table *catalog.Relation, access foreign
 		}
 	}
 	if access == foreignkey.Read {
-		guards := k.Tx.ReadGuards(p, []*catalog.Relation{table})
-		results, err := k.executor.ReadForKey(p, table, append(guards, queries...))
-		return results[min(len(guards), len(results)):], err
+		guards := wire.Ignored(k.Tx.ReadGuards(p, []*catalog.Relation{table})...)
+		return k.executor.ReadForKey(p, table, append(guards, queries...))
 	}
 	p.Locker = true
-	enter := txn.EnterQuery(table.Group)
+	enter := txn.EnterQuery(table.Group).To(wire.Ignore)
 	queries = append([]wire.Query{enter}, queries...)
 	if access == foreignkey.Lock {
 		return k.Tx.Exec(p, queries...)

@@ -57,7 +57,7 @@ func (s *Session) DescribeAside(at *store.Store, q *wire.Query, d *Description) 
 	return s.Tx.Aside(at, s.Login, s.Settings, func(conn *pool.Conn) error {
 		conn.QueueDescribe(q)
 		conn.QueueSync()
-		_, err := conn.Receive(d, nil)
+		err := conn.Receive(d)
 		return err
 	})
 }

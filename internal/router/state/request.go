@@ -31,20 +31,28 @@ type Request struct {
 	Notification string // the NOTIFY that the router holds in place of its own
 
 	// These are set by running it.
-	Probe                 *join.Probe // goes ahead of it
-	ShowsNoDraws          bool        // its rows can have nothing that its transaction has drawn and its client does not know
-	DrawsKept             bool        // what it has drawn would survive a failover
-	ProbeHolds            bool
-	Listing               *Listing // goes ahead of it too
-	InOrder               []string // the tables for which its snapshot is taken, and checked, before it runs
-	Early                 *Early
-	ChecksKeys            bool // it has run, and its keys are being checked
-	Join                  JoinTries
-	Convoy                Followers
-	RanAt                 *txn.Participant
-	Origins               []wire.Origin // of its query's results, if that spans stores
-	ReadsTime, ReadsDrawn bool          // its pipeline ends with NowQuery, and then with DrawnQuery
+	Probe        *join.Probe // goes ahead of it
+	ShowsNoDraws bool        // its rows can have nothing that its transaction has drawn and its client does not know
+	DrawsKept    bool        // what it has drawn would survive a failover
+	ProbeHolds   bool
+	Listing      *Listing // goes ahead of it too
+	InOrder      []string // the tables for which its snapshot is taken, and checked, before it runs
+	Early        *Early
+	ChecksKeys   bool // it has run, and its keys are being checked
+	Join         JoinTries
+	Convoy       Followers
+	RanAt        *txn.Participant
+	Origins      []wire.Origin  // of its query's results, if that spans stores
+	Tag          wire.Tag       // of its last run
+	ReadBacks    wire.Postponed // what the router asks after it, which counts if it succeeds
 }
+
+// ProbeHandler returns the handler of its Probe's result.
+func (r *Request) ProbeHandler() wire.Handler { return (*probeHandler)(r) }
+
+type probeHandler Request
+
+func (r *probeHandler) Take(result wire.Result) { r.ProbeHolds = r.Probe.Holds(result) }
 
 // Plain returns a statement without parameters, for keeping.
 func (r *Request) Plain() wire.Query { return wire.Query{SQL: r.SQL, Once: true} }

@@ -33,7 +33,7 @@ var (
 // own commit can fail.
 func (tx *Tx) Voters(voters []*Participant) (_ []*Participant, wrote bool, _ error) {
 	for _, p := range tx.participants {
-		votes := p.cargo.queries != nil || p.begun && (p.Writer || p.Locker || p.holds || tx.SerialAt == p.Store || p.Drew && p.MustDecide)
+		votes := p.final.queries != nil || p.begun && (p.Writer || p.Locker || p.holds || tx.SerialAt == p.Store || p.Drew && p.MustDecide)
 		if votes {
 			voters, wrote = append(voters, p), wrote || p.Writer
 		}
@@ -173,7 +173,7 @@ func (tx *Tx) sendCommit(p *Participant, queries ...wire.Query) error {
 }
 
 func (tx *Tx) sendCommitAnd(p *Participant, queueMore func(*Participant), queries ...wire.Query) error {
-	if err := tx.load(p); err != nil {
+	if err := tx.queueFinalWrites(p); err != nil {
 		return err
 	}
 	if tx.ChangedSettings {
@@ -184,18 +184,20 @@ func (tx *Tx) sendCommitAnd(p *Participant, queueMore func(*Participant), querie
 	for i := range queries {
 		p.conn.QueueSilent(&queries[i])
 	}
-	p.conn.Queue(&commitQuery)
+	p.commit = wire.Result{}
+	p.conn.Queue(&commitQuery, &p.commit)
 	queueMore(p)
 	p.conn.QueueSync()
-	results, err := p.unload(p.conn.Receive(tx.notices, nil))
+	err := p.conn.Receive(tx.notices)
+	err = cmp.Or(p.final.failure(err), err)
 	if err == nil && p.wipe != nil {
 		p.wipe()
 	}
 	p.wipe = nil
-	if err = xact.CheckCommit(results, 0, err); err != nil {
+	if err = xact.CheckCommit(p.commit, err); err != nil {
 		return err
 	}
-	for _, n := range results[0].Notices { // from deferred triggers
+	for _, n := range p.commit.Notices { // from deferred triggers
 		tx.notices.Notice(n)
 	}
 	return nil
@@ -269,7 +271,7 @@ func (tx *Tx) commitWith(prepared []*Participant, decider *Participant, decide f
 		if len(wrote) == 0 {
 			wrote = []string{xact.NoTable}
 		}
-		participants[i] = xact.Participant{Store: p.Store, Conn: carrier{tx, p}, Wrote: wrote, Rank: p.Rank, Release: func() {
+		participants[i] = xact.Participant{Store: p.Store, Conn: preparer{tx, p}, Wrote: wrote, Rank: p.Rank, Release: func() {
 			if !tx.SettingsLast && p.conn.TxStatus == 'I' {
 				tx.Release(p)
 			}

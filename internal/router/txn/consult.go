@@ -1,6 +1,8 @@
 package txn
 
 import (
+	"slices"
+
 	"cleave/internal/pg/sqlstate"
 	"cleave/internal/pg/wire"
 	"cleave/internal/store/pool"
@@ -18,10 +20,10 @@ var (
 
 // Consult sends such a question to the first participant, and keeps none of its locks. If that one would have to wait, the others
 // are asked in turn, which should be the owners of the tables. If all would, the transaction is in no migration's way, and waits in the first.
-func (tx *Tx) Consult(participants []*Participant, queue func(*pool.Conn), sink wire.Sink) ([]wire.Result, error) {
-	ask := func(p *Participant, waits bool) ([]wire.Result, error) {
+func (tx *Tx) Consult(participants []*Participant, queue func(*pool.Conn), sink wire.Sink) error {
+	ask := func(p *Participant, waits bool) error {
 		if err := tx.Open(p); err != nil {
-			return nil, err
+			return err
 		}
 		if p.conn.QueueSilent(&beforeConsulting); !waits {
 			p.conn.QueueSilent(&consultAtOnce)
@@ -32,11 +34,11 @@ func (tx *Tx) Consult(participants []*Participant, queue func(*pool.Conn), sink 
 		return tx.Send(p, sink)
 	}
 	for _, p := range participants {
-		if results, err := ask(p, false); sqlstate.Of(err) != sqlstate.LockNotAvailable {
-			return results, err
+		if err := ask(p, false); sqlstate.Of(err) != sqlstate.LockNotAvailable {
+			return err
 		}
 		if err := tx.RollBackTo(p, unlockConsulted); err != nil {
-			return nil, err
+			return err
 		}
 		// Only the first store has temporary tables and the OIDs of new types, and a SERIALIZABLE transaction keeps to one.
 		if p.Owe(afterConsulting); p.conn.Pinned() || tx.ChangedSchema || tx.Isolation == Serializable {
@@ -44,4 +46,15 @@ func (tx *Tx) Consult(participants []*Participant, queue func(*pool.Conn), sink 
 		}
 	}
 	return ask(participants[0], true)
+}
+
+// ConsultWith is Consult for queries. It also returns the participant that was asked last.
+func (tx *Tx) ConsultWith(participants []*Participant, queries []wire.Query) (*Participant, []wire.Result, error) {
+	var all wire.Results
+	asked := participants[0]
+	err := tx.Consult(participants, func(conn *pool.Conn) {
+		asked = participants[slices.IndexFunc(participants, func(p *Participant) bool { return p.conn == conn })]
+		conn.QueueAll(queries, &all)
+	}, nil)
+	return asked, all.Distribute(queries), err
 }

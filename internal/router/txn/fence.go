@@ -174,7 +174,7 @@ func (tx *Tx) queueEpochs(p *Participant) error {
 	}
 	tx.queueView(p)
 	if !p.begun && !p.reserved { // No rollback can undo this. It has a pipeline of its own, as what follows a Sync runs after an error too.
-		if _, err := tx.Send(p, nil); err != nil {
+		if err := tx.Send(p, nil); err != nil {
 			return err
 		}
 		p.conn.Stamp = tx.View.Stamp

@@ -15,27 +15,27 @@ const keepingSQL = `SELECT ceiling, CASE WHEN ceiling IS NULL OR ceiling OPERATO
 	FROM pg_catalog.textcat($3, cleave.draw_ceiling($1, $2, $5)) ceiling`
 
 // QueueKeeping does the work of KeepDrawsOf at the end of a pipeline that draws outside any transaction, by that pipeline's own commit.
-// It returns a function that takes the results of the pipeline, if that has succeeded, and says whether the draws are kept.
-func (tx *Tx) QueueKeeping(at *store.Store, conn *pool.Conn, sequences []string) func([]wire.Result) bool {
+// It returns a function to call if that succeeds, which says whether the draws are kept.
+func (tx *Tx) QueueKeeping(at *store.Store, conn *pool.Conn, sequences []string) func() bool {
 	if len(sequences) == 0 {
-		return func([]wire.Result) bool { return false }
+		return func() bool { return false }
 	}
 	c, run := tx.cluster.ceilings.Of(at), fmt.Sprint(conn.Primary.Run(), " ")
 	sequences = slices.Compact(slices.Sorted(slices.Values(sequences)))
-	for _, name := range sequences {
+	ceilings, commit := make([]wire.Result, len(sequences)), new(wire.Result)
+	for i, name := range sequences {
 		kept, _ := c.kept.Load(name)
-		conn.Queue(new(wire.Text(keepingSQL, tx.cluster.token(), name, run, fmt.Sprint(kept), c.known(conn.Primary.Run(), name))))
+		conn.Queue(new(wire.Text(keepingSQL, tx.cluster.token(), name, run, fmt.Sprint(kept), c.known(conn.Primary.Run(), name))), &ceilings[i])
 	}
 	conn.QueueSilent(new(tx.cluster.committer.BeforeCommit(false)))
 	conn.QueueSilent(&wire.Query{SQL: "BEGIN"}) // so that a cancelled wait for the standbys has a result to warn in
-	conn.Queue(&wire.Query{SQL: "COMMIT"})
-	return func(results []wire.Result) bool {
-		last := len(results) - 1
-		if xact.CheckCommit(results, last, nil) != nil {
+	conn.Queue(&wire.Query{SQL: "COMMIT"}, commit)
+	return func() bool {
+		if xact.CheckCommit(*commit, nil) != nil {
 			return false
 		}
 		for i, name := range sequences {
-			if ceiling := results[last-len(sequences)+i].Rows[0][0]; ceiling != nil {
+			if ceiling := ceilings[i].Rows[0][0]; ceiling != nil {
 				c.kept.Store(name, string(ceiling))
 			}
 		}

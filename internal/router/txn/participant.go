@@ -30,8 +30,9 @@ type Participant struct {
 
 	conn *pool.Conn
 	progress
-	cargo   cargo
-	refusal error // of its commit, if it had no vote
+	final   finalWrites
+	commit  wire.Result // of its last COMMIT
+	refusal error       // of its commit, if it had no vote
 
 	passage     *barrier.Passage // nil if it needs a new barrier
 	missed      bool             // its store was down when the transaction took its snapshots
@@ -205,20 +206,20 @@ func (tx *Tx) Open(p *Participant) error {
 }
 
 // Send closes the participant's pipeline with a Sync, and receives its replies.
-func (tx *Tx) Send(p *Participant, sink wire.Sink) ([]wire.Result, error) {
+func (tx *Tx) Send(p *Participant, sink wire.Sink) error {
 	p.conn.QueueSync()
 	return tx.Receive(p, sink)
 }
 
 // Receive is Send for a pipeline that the caller has closed.
-func (tx *Tx) Receive(p *Participant, sink wire.Sink) ([]wire.Result, error) {
+func (tx *Tx) Receive(p *Participant, sink wire.Sink) error {
 	tx.watch(p.conn)
 	defer tx.unwatch(p.conn)
-	results, err := p.conn.Receive(sink, nil)
+	err := p.conn.Receive(sink)
 	if tx.session.Answered(p.conn); p.conn.Misbound && !p.Lost() {
 		err = tx.explainMisbound(p, err)
 	}
-	return results, err
+	return err
 }
 
 // Exec runs the router's own queries inside the transaction. Calls for different participants may run at the same time once
@@ -228,22 +229,21 @@ func (tx *Tx) Exec(p *Participant, queries ...wire.Query) ([]wire.Result, error)
 }
 
 // ExecAnd is Exec with more steps at the pipeline's end, which may be relayed to a sink.
-func (tx *Tx) ExecAnd(p *Participant, queries []wire.Query, sink wire.Sink, queueMore func()) (results []wire.Result, err error) {
+func (tx *Tx) ExecAnd(p *Participant, queries []wire.Query, sink wire.Sink, queueMore func()) (_ []wire.Result, err error) {
+	var all wire.Results // of the last try
 	try := func() error {
 		if err := tx.Open(p); err != nil {
 			return err
 		}
-		for i := range queries {
-			p.conn.Queue(&queries[i])
-		}
+		p.conn.QueueAll(queries, &all)
 		queueMore()
-		results, err = tx.Send(p, sink)
-		tx.session.Executed(results)
+		err := tx.Send(p, sink)
+		tx.session.Executed(all)
 		return err
 	}
 	if p.begun || tx.session.Pinned(p.Store) {
 		err = try()
-		return results, err
+		return all.Distribute(queries), err
 	}
 	err = tx.WithRetries(func() error {
 		err := try()
@@ -252,7 +252,7 @@ func (tx *Tx) ExecAnd(p *Participant, queries []wire.Query, sink wire.Sink, queu
 		}
 		return err
 	})
-	return results, err
+	return all.Distribute(queries), err
 }
 
 // Execer returns a participant as a wire.Execer. The transaction's interruptions reach it, in place of the caller's context.

@@ -106,7 +106,7 @@ func (c *Conn) Use(s *Settings) error {
 		return nil
 	}
 	c.QueueSync()
-	_, err := c.Receive(nil, nil)
+	err := c.Receive(nil)
 	if err == nil {
 		c.settle(s)
 	}

@@ -256,8 +256,9 @@ func (c *Conn) Participant() xact.Participant {
 
 // CommitAfter commits the connection's transaction with one last query.
 func (c *Conn) CommitAfter(ctx context.Context, last wire.Query) error {
-	results, err := c.Exec(ctx, last, wire.Query{SQL: "COMMIT"})
-	return xact.CheckCommit(results, 1, err)
+	var commit wire.Result
+	_, err := c.Exec(ctx, last, wire.Query{SQL: "COMMIT"}.To(&commit))
+	return xact.CheckCommit(commit, err)
 }
 
 // Decide commits the connection's transaction as the decider.
