@@ -27,6 +27,7 @@ END $$;
 CREATE FUNCTION cleave.let_go() RETURNS boolean LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp SET lock_timeout = '200ms' AS $$
 DECLARE
     restored timestamptz := nullif(current_setting('cleave.restored', true), '');
+    alone    boolean := current_setting('cleave.alone', true) IS NOT DISTINCT FROM 'on';
 BEGIN
     PERFORM cleave.restore_body(oid) FROM pg_proc WHERE prosrc ^@ '-- cleave replaces '
         AND proname IN ('nextval', 'now', 'transaction_timestamp', 'statement_timestamp'); -- which cleave replaces again, if the removal is given up
@@ -42,7 +43,12 @@ BEGIN
     PERFORM cleave.run_own_ddl(drops) FROM (
         SELECT string_agg(format('DROP TRIGGER %I ON %s', tgname, tgrelid::regclass), '; ') FROM pg_trigger JOIN pg_proc f ON f.oid = tgfoid JOIN pg_class c ON c.oid = tgrelid
         WHERE pronamespace = 'cleave'::regnamespace AND relnamespace <> pronamespace AND tgparentid = 0 AND tgrelid >= 16384 GROUP BY tgrelid LIMIT 1) t (drops);
-    RETURN FOUND;
+    IF FOUND OR alone THEN
+        RETURN FOUND;
+    END IF;
+    -- A stopped process's last statement may still be adding triggers. So look once more, under a lock that lasts until the schema is dropped.
+    PERFORM pg_advisory_xact_lock(hashtextextended('cleave steps', 0)), set_config('cleave.alone', 'on', true);
+    RETURN cleave.let_go();
 EXCEPTION WHEN lock_not_available THEN
     PERFORM pg_sleep(0.5);
     RETURN true;
