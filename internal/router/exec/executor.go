@@ -1,6 +1,6 @@
 // Package exec runs a statement in the stores that own its tables, and commits a transaction's writes.
 //
-// run.go is the way of every statement, and commit.go that of every commit. Each other file is one strategy, or one guard.
+// program.go is the loop that runs every statement, run.go the way to its stores, and commit.go that of every commit. Each other file is one strategy, or one guard.
 package exec
 
 import (
@@ -26,20 +26,17 @@ type Executor struct {
 	Parts
 
 	client     Client
-	relay      relay
-	answer     answer
-	vouch      func() (bool, error) // vouchSoFar
+	*replies           // of the present call
+	between    replies // for what runs outside any, such as the commit at a Sync
 	joinMemory *join.Memory
 	lanes      *store.ByStore[carpool.Lane]
 
 	// These last as long as a transaction.
-	conns       state.ByStore[connNotes]
-	unchecked   []unchecked
-	portals     map[string]*lockingPortal
-	shown       shown
-	scans       *scans   // of the statement that is on its way
-	failedScans *scans   // of the last, if it has failed
-	signals     []string // that a statement has left to the router
+	conns     state.ByStore[connNotes]
+	unchecked []unchecked
+	portals   map[string]*lockingPortal
+	shown     shown
+	signals   []string // that a statement has left to the router
 
 	lastPoint time.Time // when its last read by key beside a sale ended
 }
@@ -78,12 +75,12 @@ type connNotes struct {
 
 // Init readies a session's.
 func (x *Executor) Init(s *state.Session, all Parts, client Client, memory *join.Memory, lanes *store.ByStore[carpool.Lane]) {
-	*x = Executor{Session: s, Parts: all, client: client, relay: relay{x: x}, joinMemory: memory, lanes: lanes, conns: state.NewByStore[connNotes](s)}
-	x.vouch = x.vouchSoFar
+	*x = Executor{Session: s, Parts: all, client: client, joinMemory: memory, lanes: lanes, conns: state.NewByStore[connNotes](s)}
+	x.replies, x.between.relay = &x.between, relay{x: x, of: &x.between}
 }
 
-// Sink passes a store's replies on to the client.
-func (x *Executor) Sink() wire.Sink { return &x.relay }
+// Sink passes the notices of a commit on to the client.
+func (x *Executor) Sink() wire.Sink { return &x.between.relay }
 
 // Dropped implements state.Part.
 func (x *Executor) Dropped(p *txn.Participant) {

@@ -16,6 +16,7 @@ import (
 // relay passes a store's replies on to the client. It is a wire.Sink and a wire.Feeder.
 type relay struct {
 	x       *Executor
+	of      *replies
 	simple  bool
 	convoy  state.Followers // set while a pipeline has followers
 	copying chan error      // set while a goroutine reads the client's COPY data
@@ -25,7 +26,7 @@ type relay struct {
 
 // receive sends the participant's pipeline, in which r is relayed, and returns its tag.
 func (rl *relay) receive(p *txn.Participant, r *state.Request) (string, error) {
-	rl.simple, rl.x.answer.from = r.Simple, p
+	rl.simple, rl.of.answer.from = r.Simple, p
 	rl.drawing = rl.x.Sequences.BeginDrawing(p)
 	err := rl.x.Tx.Receive(p, rl)
 	err, rl.drawing = rl.drawing.End(err), nil

@@ -20,18 +20,17 @@ type answer struct {
 	schema   int64            // the latest catalog that is known to give it no other code; 0 until the store has been asked
 }
 
-// Vouching runs a client's statement, or a read of its cursor, with all the checks that follow it.
-func (x *Executor) Vouching(r *state.Request, statement func() (string, error)) (tag string, err error) {
-	if x.answer.to != nil {
-		return statement()
-	}
-	x.answer = answer{to: r}
-	err = x.Out.Provided(x.vouch, func() (stands bool, err error) {
-		tag, err = statement()
-		return err == nil || !x.answer.withheld || r.Convoy != nil || !x.IsOwnError(err), err
-	})
-	x.answer = answer{}
-	return tag, err
+// BeginAnswer comes before a client's statement, or a read of its cursor.
+func (x *Executor) BeginAnswer(call *Call) {
+	a := &call.own.answer
+	*a = answer{to: call.Request}
+	x.Out.Provide(func() (bool, error) { return x.vouchSoFar(a), nil })
+}
+
+// EndAnswer follows all its checks.
+func (x *Executor) EndAnswer(call *Call) {
+	stands := call.Err == nil || !call.own.answer.withheld || call.Convoy != nil || !x.IsOwnError(call.Err)
+	call.Err = x.Out.Settle(stands, call.Err)
 }
 
 // withhold goes with a check that only the statement's own backend can make. A procedure that commits is beyond being taken back,
@@ -41,12 +40,11 @@ func (x *Executor) withhold(r *state.Request) {
 }
 
 // vouchSoFar says whether what the statement has answered until now may be sent.
-func (x *Executor) vouchSoFar() (bool, error) {
-	a := &x.answer
+func (x *Executor) vouchSoFar(a *answer) bool {
 	if !a.withheld && a.from != nil {
 		a.withheld = !x.Tx.SnapshotHolds(a.from) || x.mayHaveNewCode(a)
 	}
-	return !a.withheld, nil
+	return !a.withheld
 }
 
 // mayHaveNewCode asks the store when an answer begins. The statement has its locks by then, so only its functions can change later.

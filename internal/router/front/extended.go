@@ -367,7 +367,7 @@ func (s *session) runPortal(p *portal, r *state.Request) (tag string, err error)
 			defer s.InterruptAfter(limit, &err)()
 		}
 		if err = s.Deferral.MakeWay(r); err == nil {
-			tag, err = s.executor.Vouching(r, func() (string, error) { return s.goOn(p.participant, r.Statement, more) })
+			tag, err = s.resume(r, func() (string, error) { return s.goOn(p.participant, r.Statement, more) })
 		}
 	case p.env != nil && p.env.Scope != s.Env.Scope && state.IsAnalysed(r.Plan):
 		return "", errRebind

@@ -1,6 +1,6 @@
 // Package front speaks the PostgreSQL protocol with clients.
 //
-// session.go and extended.go decode messages. dispatch.go takes each statement from there to its tag: it answers
+// session.go and extended.go decode messages. program.go takes each statement from there to its tag. dispatch.go answers
 // transaction control itself, and hands the rest to a part or to package exec.
 package front
 

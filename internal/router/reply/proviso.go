@@ -11,8 +11,17 @@ type proviso struct {
 // If it says no, the answer gathers. If it fails, the rest is dropped, and its error is the statement's.
 // The statement says by stands whether the unsent part is to be kept.
 func (o *Output) Provided(holds func() (bool, error), statement func() (stands bool, err error)) error {
+	o.Provide(holds)
+	return o.Settle(statement())
+}
+
+// Provide is what Provided does before the statement.
+func (o *Output) Provide(holds func() (bool, error)) {
 	o.provisos = append(o.provisos, proviso{holds: holds, from: o.Mark()})
-	stands, err := statement()
+}
+
+// Settle is what it does afterwards.
+func (o *Output) Settle(stands bool, err error) error {
 	last := len(o.provisos) - 1
 	p := o.provisos[last]
 	o.provisos[last], o.provisos = proviso{}, o.provisos[:last]
