@@ -2,6 +2,7 @@ package feed
 
 import (
 	"fmt"
+	"net/url"
 	"strings"
 
 	"github.com/jackc/pgx/v5"
@@ -21,12 +22,16 @@ func (f *Feed) Advice(c *config.Cluster) string {
 	for _, r := range c.Routers {
 		routers = append(routers, r.Addr)
 	}
-	url := "postgres://USER:PASSWORD@" + strings.Join(routers, ",") + "/" + c.Database + "?options=--cleave.store%3D" + f.Store
+	source := "postgres://USER:PASSWORD@" + strings.Join(routers, ",") + "/" + url.PathEscape(c.Database) + "?options=--cleave.store%3D" + f.Store
 	var quoted []string
 	for _, name := range f.Publications {
 		quoted = append(quoted, pgx.Identifier{name}.Sanitize())
 	}
+	subscription := f.Slot
+	if subscription[0] <= '9' { // its ending keeps it from being a keyword, so only a first digit needs quotes
+		subscription = pgx.Identifier{subscription}.Sanitize()
+	}
 	return fmt.Sprintf("The reader of slot %s has all that store %s published of the group. It must now also read slot %s in store %s, with no first copy. A subscriber runs:\n"+
-		"  CREATE SUBSCRIPTION %[3]s CONNECTION %[5]s PUBLICATION %s WITH (create_slot = false, copy_data = false, enabled = false); %[7]s",
-		f.SourceSlot, f.Source, f.Slot, f.Store, literal.Text(url), strings.Join(quoted, ", "), fmt.Sprintf(catalogedit.TakeOverSubscription, strings.Join(f.Sources, ","), f.Slot))
+		"  CREATE SUBSCRIPTION %s CONNECTION %s PUBLICATION %s WITH (create_slot = false, copy_data = false, enabled = false); %s",
+		f.SourceSlot, f.Source, f.Slot, f.Store, subscription, literal.Text(source), strings.Join(quoted, ", "), catalogedit.TakeOverSubscription(f.Sources, f.Slot))
 }

@@ -74,7 +74,6 @@ func Confirm(ctx context.Context, owner *store.Store, group int) error {
 // Carry gives the follower the group's publications.
 func (t *Turn) Carry(ctx context.Context, to *store.Store, name string) error {
 	var waiting bool
-	var slots []string
 	err := t.source.QueryRow(ctx, `SELECT $1 IN (SELECT group_id FROM cleave.held_feeds)`, t.group).Scan(&waiting)
 	if err != nil {
 		return err
@@ -92,15 +91,23 @@ func (t *Turn) Carry(ctx context.Context, to *store.Store, name string) error {
 	if len(publications) == 0 {
 		return t.Forget(ctx, to)
 	}
+	var slots, commands []string
 	var unused string // a subscription that is made after the flip would list none of the tables, and skip their changes
-	err = t.source.QueryRow(ctx, `SELECT ARRAY(SELECT slot::text FROM cleave.feed_readers), (SELECT coalesce(min(slot::text), '') FROM cleave.feed_origins JOIN pg_replication_slots ON slot_name = slot
-		WHERE confirmed_flush_lsn <= start AND NOT active AND wal_status <> 'lost' AND slot ~ format('_g%se\d+$', $1::int))`, t.group).Scan(&slots, &unused) // after the digest
+	err = t.source.QueryRow(ctx, `SELECT array_agg(slot::text), array_agg(command), (SELECT coalesce(min(slot::text), '') FROM cleave.feed_origins JOIN pg_replication_slots ON slot_name = slot
+		WHERE confirmed_flush_lsn <= start AND NOT active AND wal_status <> 'lost' AND slot ~ format('_g%se\d+$', $1::int))
+		FROM cleave.feed_readers`, t.group).Scan(&slots, &commands, &unused) // after the digest
 	if err != nil || unused != "" {
 		return orElse(err, "waiting for the reader of slot %s to begin, after the last flip; drop the slot if it has none", unused)
 	}
-	for _, slot := range slots {
+	for i, slot := range slots {
 		if firstCopy.MatchString(slot) {
 			return fmt.Errorf("waiting for a subscriber's first copy; drop slot %s if none is under way", slot)
+		}
+		for _, p := range publications {
+			if parseCommand(commands[i]).hides(p.Name) {
+				return refusal("the command that reads slot %s is too long to show whether it takes publication %s; raise track_activity_query_size in store %s, "+
+					"or stop the reader until the flip waits for it, to have it given every publication", slot, p.Name, t.owner)
+			}
 		}
 	}
 	target, err := withSlots(ctx, to)

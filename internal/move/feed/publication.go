@@ -51,12 +51,6 @@ func (p publication) ddl(name string) (making, opening string) {
 		name, p.Tables, literal.Text(actions), p.Options, p.Owner), opening
 }
 
-// mayRead says whether a slot that is read by this command may be for a publication. An idle slot may be for any.
-func mayRead(command, publication string) bool {
-	_, names, found := strings.Cut(command, "publication_names")
-	return !found || strings.ContainsAny(publication, `'"`) || regexp.MustCompile(`(?i)['", ]`+regexp.QuoteMeta(publication)+`['", ]`).MatchString(names)
-}
-
 var carried = regexp.MustCompile(`_g\d+e\d+$`)
 
 const longestName = 63

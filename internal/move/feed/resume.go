@@ -134,10 +134,10 @@ func enlist(ctx context.Context, stores *store.Set, owner *store.Store, group in
 	idle, taken := map[string]bool{}, map[string]string{} // by origin; the origin of each new slot
 	shared := map[string]string{}                         // the one new slot of an origin with an idle one
 	for slot, command := range readers {
-		idle[origins[slot]] = idle[origins[slot]] || command == ""
+		idle[origins[slot]] = idle[origins[slot]] || !parseCommand(command).whole
 	}
 	for _, slot := range slices.Sorted(maps.Keys(readers)) {
-		command, origin := readers[slot], origins[slot]
+		reader, origin := parseCommand(readers[slot]), origins[slot]
 		next, err := successor(slot, suffix)
 		for longer := slot + "_"; err == nil && taken[next] != ""; longer += "_" {
 			next, err = successor(longer, suffix[1:])
@@ -147,7 +147,7 @@ func enlist(ctx context.Context, stores *store.Set, owner *store.Store, group in
 		}
 		next = cmp.Or(shared[origin], next)
 		for publication, original := range originals {
-			if mayRead(command, original) && !firstCopy.MatchString(slot) {
+			if reader.mayRead(original) && !firstCopy.MatchString(slot) {
 				if taken[next] = origin; idle[origin] {
 					shared[origin] = next
 				}

@@ -238,6 +238,10 @@ func (p *Process) Promote(ctx context.Context, end wal.Position, term uint32) er
 		go p.chore(ctx, "ready the log of earlier terms", func() error { return p.server.restorePartials(history) })
 	}
 	p.mendSequences(ctx, end)
+	if err := p.server.writeConfigFile(p.server.configured()); err != nil {
+		slog.Warn("subscriptions keep a standby's timeout", "because", err)
+	}
+	p.signal(syscall.SIGHUP)
 	return nil
 }
 

@@ -29,8 +29,6 @@ var defaults = map[string]string{
 	"max_worker_processes":      "8",
 	"max_locks_per_transaction": "64",
 	"wal_level":                 "replica",
-	"wal_sender_timeout":        "10s",
-	"wal_receiver_timeout":      "10s",
 	"timezone":                  "UTC",
 	"log_timezone":              "UTC",
 	"log_checkpoints":           "off",
@@ -46,6 +44,14 @@ var defaults = map[string]string{
 	"default_text_search_config": "pg_catalog.english",
 }
 
+// A stream between nodes is given up, and tried again, sooner than by PostgreSQL's defaults. The same settings govern feeds and subscriptions,
+// which may be silent for half a minute, and can fail at every try. So a primary keeps the defaults, and a standby brings these.
+const (
+	streamTimeout = "10s"
+	streamRetry   = "50ms"
+	retrySetting  = "wal_retrieve_retry_interval"
+)
+
 var recoverySettings = regexp.MustCompile(`^(recovery_target.*|recovery_min_apply_delay|restore_command|promote_trigger_file|primary_.*|include.*)$`)
 
 // hindersRecovery says whether a setting would make a standby lag, stop or read WAL from elsewhere.
@@ -60,26 +66,25 @@ var settingName = regexp.MustCompile(`^[a-z_][a-z0-9_.]*$`)
 func (s *Server) fixed() map[string]string {
 	host, port, _ := net.SplitHostPort(s.node.Postgres)
 	fixed := map[string]string{
-		"config_file":                 s.path("postgresql.conf"),
-		"hba_file":                    s.path("pg_hba.conf"),
-		"ident_file":                  filepath.Join(s.data, "pg_ident.conf"),
-		"data_directory":              s.data,
-		"listen_addresses":            host,
-		"port":                        port,
-		"unix_socket_directories":     "",
-		"cluster_name":                s.node.Name,
-		"fsync":                       "on",
-		"full_page_writes":            "on",
-		"wal_log_hints":               "on", // pg_rewind needs it
-		"data_sync_retry":             "off",
-		"synchronous_commit":          "on",
-		"synchronous_standby_names":   s.quorum(),
-		"hot_standby":                 "on",
-		"restart_after_crash":         "off", // a crash must pass through the supervisor
-		"password_encryption":         "scram-sha-256",
-		"wal_retrieve_retry_interval": "50ms",
-		"ssl":                         "off",
-		store.NodesSetting:            store.DescribeNodes(s.store),
+		"config_file":               s.path("postgresql.conf"),
+		"hba_file":                  s.path("pg_hba.conf"),
+		"ident_file":                filepath.Join(s.data, "pg_ident.conf"),
+		"data_directory":            s.data,
+		"listen_addresses":          host,
+		"port":                      port,
+		"unix_socket_directories":   "",
+		"cluster_name":              s.node.Name,
+		"fsync":                     "on",
+		"full_page_writes":          "on",
+		"wal_log_hints":             "on", // pg_rewind needs it
+		"data_sync_retry":           "off",
+		"synchronous_commit":        "on",
+		"synchronous_standby_names": s.quorum(),
+		"hot_standby":               "on",
+		"restart_after_crash":       "off", // a crash must pass through the supervisor
+		"password_encryption":       "scram-sha-256",
+		"ssl":                       "off",
+		store.NodesSetting:          store.DescribeNodes(s.store),
 	}
 	if !store.IsLoopback(s.node.Postgres) {
 		if net.ParseIP(host) == nil { // a name may resolve differently on its own machine
@@ -131,19 +136,26 @@ func (s *Server) checkSettings(ctx context.Context) error {
 	return nil
 }
 
-// writeSettings keeps the file outside the data directory, which a clone or a rewind overwrites.
+// writeSettings writes a standby's. Every server starts as one.
 func (s *Server) writeSettings(upstream *Upstream) error {
 	settings := s.configured()
+	settings["wal_receiver_timeout"], settings[retrySetting] = cmp.Or(settings["wal_receiver_timeout"], streamTimeout), streamRetry
 	if upstream != nil {
-		settings["primary_conninfo"] = upstream.conninfo(s.streamPassFile(upstream.Term), s.node.Name)
+		settings["primary_conninfo"] = upstream.conninfo(s.streamPassFile(upstream.Term), s.node.Name) +
+			" options=" + quote("-c wal_sender_timeout="+strings.ReplaceAll(cmp.Or(settings["wal_sender_timeout"], streamTimeout), " ", ""))
 		settings["primary_slot_name"] = upstream.slot
 	}
+	return errors.Join(s.writeConfigFile(settings), s.undoAlterSystem(), writeArchiveScript(s.cluster, s.store, s.node))
+}
+
+// writeConfigFile keeps the file outside the data directory, which a clone or a rewind overwrites.
+func (s *Server) writeConfigFile(settings map[string]string) error {
 	var text strings.Builder
 	text.WriteString("# Written by cleave at every start. Change the store's settings in the cluster file.\n")
 	for _, name := range slices.Sorted(maps.Keys(settings)) {
 		fmt.Fprintf(&text, "%s = %s\n", name, quote(settings[name]))
 	}
-	return errors.Join(writeFile(s.path("postgresql.conf"), text.String()), s.undoAlterSystem(), writeArchiveScript(s.cluster, s.store, s.node))
+	return writeFile(s.path("postgresql.conf"), text.String())
 }
 
 // undoAlterSystem takes the settings that hinder recovery out of the file that ALTER SYSTEM writes, and that clones copy.
@@ -153,7 +165,8 @@ func (s *Server) undoAlterSystem() error {
 	text, _ := os.ReadFile(path)
 	kept := slices.DeleteFunc(slices.Collect(strings.Lines(string(text))), func(line string) bool {
 		name, value, _ := strings.Cut(line, "=")
-		return hindersRecovery(strings.ToLower(strings.TrimSpace(name)), strings.Trim(value, " '\n"))
+		name = strings.ToLower(strings.TrimSpace(name))
+		return name == retrySetting || hindersRecovery(name, strings.Trim(value, " '\n"))
 	})
 	if strings.Join(kept, "") == string(text) {
 		return nil

@@ -3,9 +3,11 @@ package front
 import (
 	"context"
 	"crypto/rand"
+	"crypto/sha256"
 	"crypto/subtle"
 	"net"
 	"strconv"
+	"sync"
 	"time"
 
 	"github.com/jackc/pgx/v5/pgconn"
@@ -54,18 +56,49 @@ func (r *server) session(pid uint32) *session {
 	return s
 }
 
+// feedKey finds a session that is passed through to a store. Its client is told the store's own process id, as its queries show that.
+type feedKey struct {
+	pid uint32
+	key [sha256.Size]byte // a digest, so that the time of a look-up tells nothing of it
+}
+
+// registerFeed gives such a session a key, until the result is called.
+func (s *session) registerFeed(conn *wire.Conn) (forget func()) {
+	_, _ = rand.Read(s.cancelKey)
+	key := feedKey{conn.PID, sha256.Sum256(s.cancelKey)}
+	s.feeds.Store(key, conn.Cancel)
+	return func() { s.feeds.Delete(key) }
+}
+
 // cancelSession serves a cancel request. One that has been passed on has a byte after its key, and goes no further.
 func (r *server) cancelSession(pid uint32, key []byte) {
 	size := len(key) &^ 1
-	if s := r.session(pid); s != nil && subtle.ConstantTimeCompare(s.cancelKey, key[:size]) == 1 {
+	found, _ := r.feeds.Load(feedKey{pid, sha256.Sum256(key[:size])})
+	if cancel, ok := found.(func()); ok {
+		cancel()
+	} else if s := r.session(pid); s != nil && subtle.ConstantTimeCompare(s.cancelKey, key[:size]) == 1 {
 		s.Tx.Interrupt(state.ErrCanceled)
-	} else if addr, other := r.routerOf(pid); other && len(key) == size {
-		ctx, cancel := context.WithTimeout(r.router.Life, forwardLimit)
-		defer cancel()
-		if conn, err := new(net.Dialer).DialContext(ctx, "tcp", addr); err == nil {
-			wire.RequestCancel(ctx, conn, &pgproto3.CancelRequest{ProcessID: pid, SecretKey: append(key[:size:size], 0)})
+	} else if len(key) == size {
+		r.forwardCancel(&pgproto3.CancelRequest{ProcessID: pid, SecretKey: append(key[:size:size], 0)})
+	}
+}
+
+// forwardCancel passes a request to the router of its process id. A store's own id names none, so it goes to all.
+func (r *server) forwardCancel(request *pgproto3.CancelRequest) {
+	ctx, cancel := context.WithTimeout(r.router.Life, forwardLimit)
+	defer cancel()
+	owner, _ := r.routerOf(request.ProcessID)
+	var sending sync.WaitGroup
+	for i, router := range r.router.Cluster.Routers {
+		if router.Addr == owner || request.ProcessID&state.SessionPID == 0 && i != r.index {
+			sending.Go(func() {
+				if conn, err := new(net.Dialer).DialContext(ctx, "tcp", router.Addr); err == nil {
+					wire.RequestCancel(ctx, conn, request)
+				}
+			})
 		}
 	}
+	sending.Wait()
 }
 
 // lacksSession says whether no session has a process id. A router that cannot be reached is left to the signal.

@@ -6,7 +6,9 @@ import (
 	"context"
 	"io"
 	"maps"
+	"slices"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -22,10 +24,8 @@ import (
 // and would skip those that have taken their place in the log. So a router passes on nothing until a later write has been replicated.
 
 const (
-	storeSetting = "cleave.store"
-	feedName     = "cleave feed" // begins such a reader's application_name
-
-	feedMark = `DO $$ BEGIN PERFORM pg_catalog.pg_try_advisory_lock_shared(1668050461, 0); END $$` // cleave.keep_slots knows it by either, since a client may undo one
+	storeSetting  = "cleave.store"
+	routedSetting = "cleave.routed" // see cleave.refuse_direct_reader
 
 	feedChunk, feedChunks = 64 << 10, 128          // what is read ahead
 	feedPace              = 100 * time.Millisecond // of confirmations in a stream that keeps up, since a reader may be sent each as an event
@@ -45,7 +45,7 @@ func (s *session) storeAsked(params map[string]string) (name string, passed map[
 	}
 	if name != "" {
 		passed = maps.Clone(params)
-		passed["application_name"] = strings.TrimSpace(feedName + " " + params["application_name"])
+		passed[routedSetting] = "on"
 	}
 	return name, passed
 }
@@ -72,6 +72,7 @@ func (s *session) serveFeed(name string, params map[string]string) error {
 	for name, value := range conn.Params {
 		s.Out.Encode(&pgproto3.ParameterStatus{Name: name, Value: value})
 	}
+	defer s.registerFeed(conn)()
 	s.Out.Encode(&pgproto3.BackendKeyData{ProcessID: conn.PID, SecretKey: s.cancelKey})
 	s.Out.Encode(&pgproto3.ReadyForQuery{TxStatus: 'I'})
 	from, to := conn.Hijack()
@@ -84,7 +85,11 @@ func (s *session) serveFeed(name string, params map[string]string) error {
 	ctx, end := context.WithCancel(s.taking)
 	defer end()
 	context.AfterFunc(ctx, func() { _ = s.client.Close() })
-	go func() { f.ask(to); end() }()
+	f.uplink.to = to
+	go func() { f.ask(); end() }()
+	if at.External { // whose settings can change at any time
+		go func() { f.watchName(ctx, conn.PID); end() }()
+	}
 	f.answer(ctx, readAhead(ctx, from))
 	return io.EOF // no error of the router's can follow part of a message
 }
@@ -93,6 +98,7 @@ func (s *session) serveFeed(name string, params map[string]string) error {
 type feed struct {
 	*session
 	primary *store.Primary
+	uplink  uplink
 	ofSlots atomic.Bool // the client's last message may make, take or drop a slot
 }
 
@@ -121,12 +127,35 @@ func (f *feed) dial(at *store.Store, params map[string]string) (*wire.Conn, erro
 	if err != nil {
 		return nil, err
 	}
-	conn.QueueSimple(feedMark, nil)
-	if err := conn.Receive(nil); err != nil {
+	if err = f.checkName(ctx, conn.PID); err == nil && !at.External && at.Hosts() > 1 {
+		_, err = g.Pool.Exec(ctx, `SELECT cleave.note_routed_reader($1)`, conn.PID)
+	}
+	if err != nil {
 		conn.Close()
 		return nil, err
 	}
 	return conn, nil
+}
+
+// checkName refuses a reader that the store would take for a synchronous standby. A commit would wait for the reader, which gets nothing before a later commit.
+func (f *feed) checkName(ctx context.Context, pid uint32) error {
+	var named bool
+	err := f.primary.Pool.QueryRow(ctx, `SELECT cleave.is_named_as_standby($1)`, pid).Scan(&named)
+	if named {
+		e := sqlstate.Errorf(sqlstate.Unsupported, "a reader that synchronous_standby_names lists cannot come through a router")
+		e.Hint = "Give it another application_name, or connect it to the store itself."
+		return e
+	}
+	return err
+}
+
+// watchName returns once checkName refuses the reader, which is told why when it connects again.
+func (f *feed) watchName(ctx context.Context, pid uint32) {
+	for sleep.For(ctx, feedTick) {
+		if sqlstate.Of(f.checkName(ctx, pid)) == sqlstate.Unsupported {
+			return
+		}
+	}
 }
 
 // confirm returns once all that the primary has said so far would outlast it, and its slots too if those are asked for.
@@ -137,18 +166,71 @@ func (f *feed) confirm(ctx context.Context, slots bool) error {
 	return store.Sync(ctx, f.primary.Pool)
 }
 
-func (f *feed) ask(to io.Writer) {
-	for message := (wire.Buffer{}); ; message = message[:0] {
+func (f *feed) ask() {
+	for {
 		kind, body, err := f.in.Next()
 		if err != nil {
 			return
 		}
 		f.ofSlots.Store(kind != 'd') // any but a reader's report of its position
-		message.Message(kind, body)
-		if _, err := to.Write(message); err != nil {
+		if f.uplink.send(kind, body) != nil {
 			return
 		}
 	}
+}
+
+// deliver writes to the client. A reader answers a keepalive only after all that came before it, and what a router has read ahead would
+// count against its wal_sender_timeout. So for as long as it keeps taking a backlog, the router repeats its last report.
+func (f *feed) deliver(held []byte) error {
+	for chunk := range slices.Chunk(held, feedChunk) {
+		if _, err := f.client.Write(chunk); err != nil {
+			return err
+		}
+		if len(held) > feedChunk {
+			f.uplink.repeatReport()
+		}
+	}
+	return nil
+}
+
+// uplink carries a reader's messages to its store.
+type uplink struct {
+	mu      sync.Mutex
+	to      io.Writer
+	message wire.Buffer
+	report  []byte // its last standby status update, while it streams
+	sent    time.Time
+}
+
+const reportSize = 34 // a letter, three positions, a time, and whether it asks for a reply
+
+func (u *uplink) send(kind byte, body []byte) error {
+	u.mu.Lock()
+	defer u.mu.Unlock()
+	switch {
+	case kind == 'Q' && bytes.HasPrefix(bytes.TrimSpace(body), []byte("START_REPLICATION")):
+		u.report = append([]byte{'r'}, make([]byte, reportSize-1)...) // which confirms nothing
+	case kind != 'd':
+		u.report = nil
+	case u.report != nil && len(body) == reportSize && body[0] == 'r':
+		copy(u.report, body[:reportSize-1])
+	}
+	return u.write(kind, body)
+}
+
+func (u *uplink) repeatReport() {
+	u.mu.Lock()
+	defer u.mu.Unlock()
+	if u.report != nil && time.Since(u.sent) > feedTick {
+		_ = u.write('d', u.report) // the stream ends too if this fails
+	}
+}
+
+func (u *uplink) write(kind byte, body []byte) error {
+	u.message, u.sent = u.message[:0], time.Now()
+	u.message.Message(kind, body)
+	_, err := u.to.Write(u.message)
+	return err
 }
 
 func readAhead(ctx context.Context, from io.Reader) <-chan []byte {
@@ -195,7 +277,7 @@ func (f *feed) answer(ctx context.Context, chunks <-chan []byte) {
 		if f.confirm(ctx, f.ofSlots.Load()) != nil {
 			return
 		}
-		if _, err := f.client.Write(held); err != nil {
+		if f.deliver(held) != nil {
 			return
 		}
 		if held[0] == 'd' && len(held) < feedChunk/16 {

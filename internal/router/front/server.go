@@ -62,6 +62,7 @@ type server struct {
 	draining atomic.Bool
 	lastPID  atomic.Uint32
 	sessions sync.Map // pid -> *session
+	feeds    sync.Map // by feedKey, what cancels each
 }
 
 // common is what each part keeps for all sessions.

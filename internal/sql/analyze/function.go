@@ -217,9 +217,8 @@ func (a *analysis) builtin(name string) {
 		p.MayWrite = p.MayWrite || name != "lo_get"
 	case name == "pg_logical_emit_message": // its reader has a slot in the first store
 		p.LargeObjects, p.MayWrite = true, true
-	case has("pg_current_wal_", "pg_walfile_name", "pg_logical_slot_", "pg_switch_wal", "pg_create_restore_point", "pg_ls_waldir") ||
-		has("pg_") && strings.HasSuffix(name, "_replication_slot"):
-		p.SystemCatalog = true // the log and the slots that the catalog shows are the first store's
+	case ofLog.MatchString(name):
+		a.needsFirstStore(logPosition)
 	case name == "pg_trigger_depth":
 		p.TriggerDepth = true
 	case has("query_to_xml", "table_to_xml", "schema_to_xml", "database_to_xml", "cursor_to_xml", "ts_stat"):

@@ -9,12 +9,13 @@ import (
 	pg "github.com/pganalyze/pg_query_go/v6"
 )
 
-// Each store numbers its transactions and its catalog's entries for itself, and clients know the first store's numbers.
+// Each store numbers its transactions, its log and its catalog's entries for itself, and clients know the first store's numbers.
 // A router translates the OIDs that a statement's own text gives or takes, and tells the other stores a transaction's id.
 // Every other use belongs in the first store.
 
 var (
 	transactionID = regexp.MustCompile(`^(txid_(current|status)|pg_(current_xact_id|current_snapshot|xact_status|xact_commit_timestamp|last_committed_xact))`)
+	ofLog         = regexp.MustCompile(`^pg_(current_wal_|walfile_name|logical_slot_|switch_wal|create_restore_point|control_checkpoint|ls_waldir|\w*_replication_slot$)`)
 	takesOID      = regexp.MustCompile(`^(format_type|(obj|col|shobj)_description|pg_\w+_is_visible|pg_(describe|identify)_object\w*|` +
 		`pg_get_(userbyid|function_\w+|(index|constraint|view|function|trigger|rule|partkey|statisticsobj)def))$`)
 	catalogColumn = regexp.MustCompile(`^(oid|\w*(relid|typid|objid|classid)|objoid|classoid|inhparent|ev_class|rel(type|namespace|owner)|(con|pro|typ)namespace)$`)
@@ -98,7 +99,10 @@ func (s *State) Unlike(sameDatabaseName bool) string {
 	return ""
 }
 
-const ownID = "the transaction's id"
+const (
+	ownID       = "the transaction's id"
+	logPosition = "a position in the log"
+)
 
 // UsesOwnID says whether all that a statement needs of the first store is its transaction's id.
 func (s *State) UsesOwnID() bool { return s.FirstOnly == ownID }

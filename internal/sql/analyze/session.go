@@ -323,6 +323,8 @@ func (a *analysis) dynamicSQL(b body) {
 		p.State.QuotesRoles = p.State.QuotesRoles || quotedRoles.MatchString(text)
 		if slices.ContainsFunc(words.FindAllString(lower, -1), transactionID.MatchString) {
 			a.needsFirstStore("a transaction id in dynamic SQL")
+		} else if slices.ContainsFunc(words.FindAllString(lower, -1), ofLog.MatchString) {
+			a.needsFirstStore(logPosition)
 		}
 		if strings.Contains(lower, "_advisory_") {
 			p.Advisory, p.SessionLock = true, true

@@ -42,7 +42,7 @@ SELECT group_id FROM cleave.feed_carries WHERE plan IS NOT NULL UNION SELECT gro
 
 -- Only while a slot is being read does anything show which publications it is for.
 CREATE VIEW cleave.feed_readers AS
-SELECT slot_name AS slot, CASE WHEN query ~ '^START_REPLICATION.*\)\s*$' THEN query ELSE '' END AS command
+SELECT slot_name AS slot, CASE WHEN backend_type = 'walsender' THEN query ELSE '' END AS command
 FROM pg_replication_slots LEFT JOIN pg_stat_activity ON pid = active_pid WHERE database = current_database() AND plugin = 'pgoutput' AND slot_name !~ '^cleave_(feed_|keeper)';
 
 -- Changes with anything that decides what is published of a group, and with the slots that go by no publication.

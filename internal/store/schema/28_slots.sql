@@ -10,6 +10,23 @@ CREATE TABLE cleave.slots (
     since     pg_lsn   -- where it was first seen
 );
 
+-- The backends that routers have passed clients through to. A client could undo any mark on its own session.
+CREATE TABLE cleave.routed_readers (pid int PRIMARY KEY, began timestamptz NOT NULL);
+
+CREATE FUNCTION cleave.note_routed_reader(backend int) RETURNS void LANGUAGE sql SET search_path = pg_catalog, pg_temp AS $$
+    DELETE FROM cleave.routed_readers WHERE pid IN (SELECT r.pid FROM cleave.routed_readers r
+        WHERE began < now() - interval '1 min' AND (r.pid, began) NOT IN (SELECT a.pid, backend_start FROM pg_stat_get_activity(NULL) a) FOR UPDATE SKIP LOCKED);
+    INSERT INTO cleave.routed_readers SELECT pid, backend_start FROM pg_stat_get_activity(backend) ON CONFLICT (pid) DO UPDATE SET began = excluded.began;
+$$;
+
+-- Says whether synchronous_standby_names has a WAL sender's own name, and not only a star.
+CREATE FUNCTION cleave.is_named_as_standby(backend int) RETURNS boolean LANGUAGE sql SET search_path = pg_catalog, pg_temp AS $$
+    SELECT EXISTS (
+        SELECT FROM regexp_replace(current_setting('synchronous_standby_names'), '^\s*(any|first)?\s*\d+\s*\(', '', 'i') list,
+            regexp_matches(list, '"((?:[^"]|"")*)"|([^\s,)]+)', 'g') name, pg_stat_get_wal_senders() s, pg_stat_get_activity(s.pid) a
+        WHERE s.pid = backend AND lower(application_name) = lower(coalesce(replace(name[1], '""', '"'), name[2])))
+$$;
+
 CREATE FUNCTION cleave.timeline() RETURNS text LANGUAGE sql RETURN left(pg_walfile_name(pg_current_wal_lsn()), 8);
 
 -- Makes the slots of an earlier primary again, and then notes the present ones. The transaction must not have written.
@@ -50,8 +67,8 @@ BEGIN
     END LOOP;
     horizon := pg_current_wal_flush_lsn(); -- a slot that is not listed below begins later
     WITH listed AS MATERIALIZED (
-        SELECT r.*, CASE WHEN application_name ^@ 'cleave feed' THEN true WHEN pid IS NOT NULL
-            THEN pid IN (SELECT l.pid FROM pg_locks l WHERE locktype = 'advisory' AND classid = 1668050461) END AS marked,
+        SELECT r.*, CASE WHEN application_name ^@ 'cleave feed' THEN true -- as a router of format 10 marks one, which may stay through an upgrade
+            WHEN pid IS NOT NULL THEN (pid, backend_start) IN (TABLE cleave.routed_readers) END AS marked,
             stats_reset IS NULL AND EXISTS (SELECT FROM cleave.feed_turns t WHERE t.timeline = present AND readers ? slot_name) AS replaced -- see cleave.end_feeds
         FROM pg_replication_slots r LEFT JOIN pg_stat_replication_slots USING (slot_name) LEFT JOIN pg_stat_replication ON pid = active_pid
         WHERE database = current_database() AND NOT temporary AND NOT two_phase AND wal_status <> 'lost' AND slot_name <> 'cleave_keeper'
@@ -70,4 +87,4 @@ BEGIN
     DELETE FROM cleave.slots WHERE name NOT IN (TABLE noted);
 END $$;
 
-REVOKE ALL ON FUNCTION cleave.timeline, cleave.keep_slots FROM PUBLIC;
+REVOKE ALL ON FUNCTION cleave.note_routed_reader, cleave.is_named_as_standby, cleave.timeline, cleave.keep_slots FROM PUBLIC;
