@@ -116,25 +116,20 @@ func Roles(ctx context.Context, stores *store.Set, target *store.Store) error {
 	if err := shareKeywords(ctx, from, to); err != nil {
 		return err
 	}
-	if undo, lacking, err := roleChanges(ctx, from, to, to.Pool); err != nil || undo == nil && lacking == nil {
+	if changes, err := compareRoles(ctx, from, to, to.Pool); err != nil || len(slices.Concat(changes[:]...)) == 0 {
 		return err
 	}
 	// A router's DDL may have been halfway through its commit.
 	return WithoutDDL(ctx, stores, func(ctx context.Context, from *store.Grant) error {
 		err := pgx.BeginFunc(ctx, to.Pool, func(tx pgx.Tx) error {
-			undo, _, err := roleChanges(ctx, from, to, tx)
-			if err == nil {
-				_, err = tx.Exec(ctx, strings.Join(undo, ";\n"))
-			}
-			if err != nil {
-				return err
-			}
-			_, lacking, err := roleChanges(ctx, from, to, tx) // a membership takes those that it let its role give with it
-			if err == nil {
-				_, err = tx.Exec(ctx, strings.Join(lacking, ";\n"))
-			}
-			if err == nil {
-				_, _, err = roleChanges(ctx, from, to, tx) // which notes the new ones
+			changes, err := compareRoles(ctx, from, to, tx)
+			for step := 0; err == nil && step < len(changes); step++ {
+				if changes[step] == nil {
+					continue
+				}
+				if _, err = tx.Exec(ctx, strings.Join(changes[step], ";\n")); err == nil {
+					changes, err = compareRoles(ctx, from, to, tx) // which also notes the new ones
+				}
 			}
 			return err
 		})
@@ -169,21 +164,26 @@ const roleIDsSQL = `SELECT jsonb_object_agg(rolname, oid)::text FROM pg_roles, c
 // standbysRolesSQL lists the roles that a store's standbys have logged in with. Those logins stay the store's own.
 const standbysRolesSQL = `SELECT DISTINCT usename::text FROM pg_stat_activity WHERE backend_type = 'walsender' AND datid IS NULL AND usename IS NOT NULL`
 
-// roleChanges returns the statements that would make the second store's roles, as db shows them, those of the first.
-func roleChanges(ctx context.Context, from, to *store.Grant, db querier) (undo, lacking []string, _ error) {
+// roleChanges are statements in three steps, each of which bears on the next: those that follow renames and drops, those that take
+// back too much, and those that give what is lacking. A membership takes those that it let its role give with it.
+type roleChanges [3][]string
+
+// compareRoles returns what would make the second store's roles, as db shows them, those of the first.
+func compareRoles(ctx context.Context, from, to *store.Grant, db querier) (roleChanges, error) {
+	var undo, lacking []string
 	self := to.ConnConfig()
 	wanted, err := roleStatements(ctx, from.Pool, self.Database)
 	if err != nil {
-		return nil, nil, err
+		return roleChanges{}, err
 	}
 	present, err := roleStatements(ctx, db, self.Database)
 	if err != nil {
-		return nil, nil, err
+		return roleChanges{}, err
 	}
 	rows, _ := db.Query(ctx, standbysRolesSQL)
 	standbys, err := pgx.CollectRows(rows, pgx.RowTo[string])
 	if err != nil {
-		return nil, nil, err
+		return roleChanges{}, err
 	}
 	isWanted, isPresent, known := map[string]bool{}, map[string]bool{}, map[string]bool{"": true}
 	for _, s := range wanted {
@@ -201,11 +201,11 @@ func roleChanges(ctx context.Context, from, to *store.Grant, db querier) (undo, 
 	}
 	var ids *string
 	if err := from.Pool.QueryRow(ctx, roleIDsSQL, to.Store.Name).Scan(&ids); err != nil || ids == nil {
-		return undo, lacking, err
+		return roleChanges{nil, undo, lacking}, err
 	}
 	rows, _ = db.Query(ctx, `SELECT cleave.note_shared_roles($1::text::jsonb, $2)`, ids, standbys)
-	gone, err := pgx.CollectRows(rows, pgx.RowTo[string])
-	return append(undo, gone...), lacking, err
+	renames, err := pgx.AppendRows([]string(nil), rows, pgx.RowTo[string])
+	return roleChanges{renames, undo, lacking}, err
 }
 
 // RoleScript returns a script for psql that gives the database it runs in the first store's roles, as Roles does.

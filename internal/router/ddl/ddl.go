@@ -230,9 +230,9 @@ func (d *Runner) finishStore(p *txn.Participant, stores []*store.Store, keys *fo
 	return err
 }
 
-var setsLogin = regexp.MustCompile(`(?is)password|^alter\s+(role|user|group)\b.*inherit`)
+var setsLogin = regexp.MustCompile(`(?is)password|^create\s+(role|user|group)\b|^alter\s+(role|user|group)\b.*inherit`)
 
-// shareVerifiers gives the other stores the first one's form of the passwords that a statement has set, and of INHERIT.
+// shareVerifiers gives the other stores the first one's form of the passwords that a statement has set, and of INHERIT, with the OIDs of new roles.
 func (d *Runner) shareVerifiers(stores []*store.Store, r *state.Request) error {
 	if len(stores) == 1 || !r.HiddenDDL && !setsLogin.MatchString(r.Shape) {
 		return nil

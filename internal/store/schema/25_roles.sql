@@ -2,11 +2,11 @@
 -- So after DDL on roles, the router copies the first store's verifiers to the others.
 
 -- The verifiers of the roles that this transaction may have changed. Before version 16 a role's INHERIT also governs the
--- memberships that it has already, so that goes along.
+-- memberships that it has already, so that goes along, as does its OID for cleave.shared_roles.
 CREATE FUNCTION cleave.new_verifiers(given text) RETURNS jsonb LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
 BEGIN
     PERFORM cleave.require_token(given);
-    RETURN (SELECT coalesce(jsonb_object_agg(rolname, jsonb_build_object('verifier', rolpassword,
+    RETURN (SELECT coalesce(jsonb_object_agg(rolname, jsonb_build_object('oid', oid, 'verifier', rolpassword,
         'inherit', CASE WHEN current_setting('server_version_num')::int < 160000 THEN rolinherit END)), '{}') FROM pg_authid WHERE cleave.is_recent(xmin));
 END $$;
 
@@ -46,19 +46,28 @@ BEGIN
     END IF;
 END $$;
 
--- The roles that a later store has been seen to share with the first. Its others are its team's own.
+-- The roles that a later store shares with the first. Its others are its team's own. A role is noted by the transaction that makes it
+-- here, so whatever it is called later, the note says which it is.
 CREATE TABLE cleave.shared_roles (role oid PRIMARY KEY, in_first oid NOT NULL);
 
--- Takes the OIDs of the first store's roles, by name. It returns the statements for the shared ones that have been renamed or dropped there.
--- Those may be a moment old, so a note alone proves neither: the names must fit too.
+-- Takes the OIDs of the first store's roles by name, and notes their namesakes here. It returns the statements for the shared roles that
+-- have been renamed or dropped there. Each first gives its name up, as another may have taken it. One whose new name is a team's own
+-- role's must wait for that.
 CREATE FUNCTION cleave.note_shared_roles(first jsonb, spared text[]) RETURNS SETOF text LANGUAGE sql SET search_path = pg_catalog, pg_temp AS $$
-    DELETE FROM cleave.shared_roles WHERE NOT EXISTS (SELECT FROM pg_roles WHERE oid = role AND rolname <> ALL (spared)
-        AND (NOT first ? rolname OR in_first IN (SELECT value::oid FROM jsonb_each_text(first))));
-    INSERT INTO cleave.shared_roles SELECT oid, (first ->> rolname)::oid FROM pg_roles
-    WHERE first ? rolname AND rolname <> ALL (spared) AND oid NOT IN (SELECT role FROM cleave.shared_roles) ORDER BY 1 ON CONFLICT DO NOTHING;
-    SELECT CASE WHEN key IS NULL THEN format('SELECT cleave.retire_role(%s)', role) ELSE format('ALTER ROLE %I RENAME TO %I', rolname, key) END
-    FROM cleave.shared_roles JOIN pg_roles ON oid = role LEFT JOIN jsonb_each_text(first) ON value::oid = in_first
-    WHERE to_regrole(quote_ident(key)) IS NULL AND rolname <> current_user AND role >= 16384;
+    DELETE FROM cleave.shared_roles WHERE NOT EXISTS (SELECT FROM pg_roles WHERE oid = role AND rolname <> ALL (spared));
+    INSERT INTO cleave.shared_roles SELECT oid, in_first FROM pg_roles, LATERAL (SELECT (first ->> rolname)::oid) f (in_first)
+    WHERE first ? rolname AND rolname <> ALL (spared) AND oid NOT IN (SELECT role FROM cleave.shared_roles)
+        AND in_first NOT IN (SELECT s.in_first FROM cleave.shared_roles s) ORDER BY 1 ON CONFLICT DO NOTHING;
+    WITH changed AS (
+        SELECT role, rolname, key AS wanted, 'renamed_' || role AS interim
+        FROM cleave.shared_roles JOIN pg_roles ON oid = role LEFT JOIN jsonb_each_text(first) ON value::oid = in_first
+        WHERE rolname IS DISTINCT FROM key AND rolname <> current_user AND role >= 16384)
+    SELECT statement FROM changed, LATERAL (
+        SELECT 1, format('SELECT cleave.retire_role(%s)', role) WHERE wanted IS NULL
+        UNION ALL SELECT 1, format('ALTER ROLE %I RENAME TO %I', rolname, interim) WHERE wanted IS NOT NULL AND rolname <> interim
+        UNION ALL SELECT 2, format('ALTER ROLE %I RENAME TO %I', interim, wanted) WHERE wanted IS NOT NULL
+            AND NOT EXISTS (SELECT FROM pg_roles WHERE rolname = wanted AND oid NOT IN (SELECT role FROM changed))) s (step, statement)
+    ORDER BY step;
 $$;
 
 -- A role that owns something here, or has a privilege, cannot be dropped. It then gives its name up, so that no later role gets those.

@@ -14,9 +14,11 @@ DECLARE
     r record;
 BEGIN
     PERFORM cleave.require_token(given);
-    FOR r IN SELECT a.oid, rolname, rolpassword, value ->> 'verifier' AS verifier, value ->> 'inherit' AS inherit
+    FOR r IN SELECT a.oid, rolname, rolpassword, value ->> 'verifier' AS verifier, value ->> 'inherit' AS inherit, (value ->> 'oid')::oid AS in_first
         FROM jsonb_each(verifiers) JOIN pg_authid a ON rolname = key WHERE cleave.is_recent(a.xmin)
     LOOP
+        INSERT INTO cleave.shared_roles SELECT r.oid, r.in_first
+        WHERE r.rolname !~ '^(pg_|cleave_keys_)' AND NOT EXISTS (SELECT FROM cleave.shared_roles WHERE in_first = r.in_first) ON CONFLICT DO NOTHING;
         IF r.rolpassword <> r.verifier THEN
             EXECUTE format('ALTER ROLE %I PASSWORD %L', r.rolname, r.verifier);
         END IF;
