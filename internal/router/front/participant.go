@@ -1,7 +1,10 @@
 package front
 
 import (
+	"slices"
+
 	"cleave/internal/pg/wire"
+	"cleave/internal/router/state"
 	"cleave/internal/router/txn"
 	"cleave/internal/router/view"
 	"cleave/internal/store"
@@ -41,6 +44,11 @@ func (b borrower) CatchUp(p *txn.Participant) {
 }
 
 func (b borrower) KeepsLocks(p *txn.Participant) bool { return b.s.PinUnforeseenLocks(p) }
+
+func (b borrower) ModeMayEnd() bool {
+	open := b.s.Tx.Savepoints()
+	return open != nil && slices.ContainsFunc(b.s.Tx.Log[open[0]:], func(l state.Logged) bool { return l.Mode })
+}
 
 func (b borrower) Opened(p *txn.Participant) {
 	s := b.s

@@ -49,6 +49,7 @@ type progress struct {
 	begun     bool
 	reserved  bool // see Reserve
 	ordered   bool // see OrderSnapshot
+	onCut     bool // its SERIALIZABLE transaction's snapshot is of one moment with the others that say so
 	spare     bool // it has only taken a snapshot, in case that is needed, so its store's fate does not matter
 	began     time.Time
 	opened    int          // pipelines

@@ -32,7 +32,7 @@ func (tx *Tx) readyForSnapshot(p *Participant) error {
 
 // snapshotOthers comes before a SERIALIZABLE transaction's first snapshot. Any other store that it may come to read must show that moment too.
 func (tx *Tx) snapshotOthers(p *Participant) error {
-	others := slices.DeleteFunc(tx.storesInReach(), func(at *store.Store) bool { return at == p.Store })
+	others := tx.storesInReach(p, true)
 	if len(others) == 0 {
 		return nil
 	}
@@ -42,11 +42,14 @@ func (tx *Tx) snapshotOthers(p *Participant) error {
 		return err
 	}
 	readOnly, deferrable := string(shown[0].Rows[0][0]) == "on", string(shown[1].Rows[0][0]) == "on"
-	if readOnly && tx.SerialAt != nil { // it will check no key
-		return nil
+	if readOnly && !tx.session.ModeMayEnd() { // it will check no key
+		if others = tx.storesInReach(p, false); len(others) == 0 {
+			return nil
+		}
 	}
+	tx.reach.deferred = readOnly && deferrable
 	tx.cluster.stores.WakeAll()
-	if others = slices.DeleteFunc(others, tx.doesWithout); len(others) > 0 && (!readOnly || !deferrable) {
+	if others = slices.DeleteFunc(others, tx.doesWithout); len(others) > 0 && !tx.reach.deferred {
 		return tx.snapshotWith(p, others, restartable)
 	}
 	return tx.snapshotApart(p, others) // it may wait for the very commits that a cut holds
@@ -85,14 +88,6 @@ func (tx *Tx) snapshotApart(p *Participant, others []*store.Store) error {
 	return nil
 }
 
-// RequireSameMoment comes before a key's check in a participant.
-func (tx *Tx) RequireSameMoment(p *Participant) error {
-	if p.apart && p.Store != tx.SerialAt {
-		return ErrMomentGone
-	}
-	return nil
-}
-
 // snapshotWith takes a participant's snapshot on one cut with those of other stores.
 func (tx *Tx) snapshotWith(p *Participant, others []*store.Store, restartable bool) error {
 	ctx, cancel := context.WithTimeoutCause(tx.ctx, lastCutWait, errCutIsSlow)
@@ -109,29 +104,10 @@ func (tx *Tx) snapshotWith(p *Participant, others []*store.Store, restartable bo
 	default:
 		for _, at := range all {
 			taken := tx.Participant(at)
-			taken.snapshotted, taken.ordered, taken.spare = true, true, restartable
+			taken.snapshotted, taken.ordered, taken.onCut, taken.spare = true, true, true, restartable
 		}
 	}
 	return nil
-}
-
-// storesInReach returns every owner until the transaction has used a table, and then the ends of its store's keys.
-func (tx *Tx) storesInReach() []*store.Store {
-	if tx.Alone {
-		return nil
-	} else if tx.SerialAt == nil {
-		return slices.Clone(tx.View.Owners)
-	}
-	ends := map[*store.Store]bool{}
-	for _, rel := range tx.View.Catalog.Relations {
-		for _, key := range rel.ForeignKeys {
-			child, parent := tx.View.Place(key.Child.Group).Store, tx.View.Place(key.Parent.Group).Store
-			if child != parent && (tx.SerialAt == child || tx.SerialAt == parent) {
-				ends[child], ends[parent] = true, true
-			}
-		}
-	}
-	return slices.DeleteFunc(slices.Clone(tx.View.Owners), func(at *store.Store) bool { return !ends[at] })
 }
 
 func (tx *Tx) keepToOneStore(plan *analyze.Plan, homes []*store.Store) error {
@@ -160,7 +136,13 @@ func (tx *Tx) keepToOneStore(plan *analyze.Plan, homes []*store.Store) error {
 			p.serialReads[rel] = true
 		}
 	}
-	return tx.beforeSerializable(p)
+	if tx.Frozen == nil {
+		tx.reach.opening = plan
+	}
+	if err := tx.beforeSerializable(p); err != nil {
+		return err
+	}
+	return tx.keepToOneMoment(p, plan)
 }
 
 func errTwoStores(one, other *store.Store) error {

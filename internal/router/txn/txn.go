@@ -15,6 +15,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	lru "github.com/hashicorp/golang-lru/v2"
+
 	"cleave/internal/commit/barrier"
 	"cleave/internal/commit/cut"
 	"cleave/internal/commit/receipt"
@@ -42,6 +44,8 @@ type Cluster struct {
 	ceilings  store.ByStore[ceilings]
 	token     func() string
 
+	farReaching *lru.Cache[string, struct{}] // see storesInReach
+
 	schemaChanges atomic.Uint64 // made through this process, which its catalog may not show yet
 	unlisted      atomic.Uint64 // those of them that it may not show even when their clients are answered
 	registered    sync.Map      // id -> *Tx
@@ -55,6 +59,7 @@ func NewCluster(life context.Context, tracker *view.Tracker, pools *pool.Pools, 
 		committer: xact.NewCommitter(stores, token), receipts: receipt.NewFinder(),
 		barrier: barrier.New(stores), marker: xact.NewMarker(stores),
 	}
+	c.farReaching, _ = lru.New[string, struct{}](farReachingShapes)
 	c.cutter = cut.New(stores, c.barrier)
 	c.ceilings.Init = func(at *store.Store, of *ceilings) { of.init(at, token) }
 	return c
@@ -85,6 +90,8 @@ type Session interface {
 	Settle(*Participant)
 	// KeepsLocks pins a connection on which code that no plan showed has taken a lock for the session, and says whether it has.
 	KeepsLocks(*Participant) bool
+	// ModeMayEnd says whether a SET TRANSACTION has run under a savepoint that is still open.
+	ModeMayEnd() bool
 	// Dropped says that a participant has been rolled back, to begin again.
 	Dropped(*Participant)
 }
@@ -120,6 +127,7 @@ type Traits struct {
 	Queried   bool         // a statement has taken a snapshot
 	Frozen    *view.View   // the view when its snapshots were taken, unless it is READ COMMITTED
 	SerialAt  *store.Store // the one store whose tables a SERIALIZABLE transaction uses
+	reach     reach
 
 	Untranslated    bool // for now it sends and reads no OID, so it need not wait for a store's map of them
 	ChangedSchema   bool

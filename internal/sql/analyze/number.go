@@ -237,6 +237,7 @@ func (a *analysis) numbersInCall(s scope, function string, first *pg.Node) {
 	case transactionID.MatchString(function):
 		a.needsFirstStore("a transaction id or snapshot")
 		a.plan.MayWrite = true
+		l.ShowsSnapshot = l.ShowsSnapshot || strings.HasSuffix(function, "_snapshot")
 		l.AsksIfWrote = l.AsksIfWrote || strings.HasSuffix(function, "_if_assigned")
 	case function == "current_database":
 		l.NamesDatabase = true

@@ -86,6 +86,7 @@ type State struct {
 	FirstOnly     string // a number that it uses and that only the first store can give, such as a transaction id
 	FillsWithID   bool   // it is DDL that gives existing rows a transaction id
 	NamesDatabase bool   // it asks for the database's name, which an external store may not share
+	ShowsSnapshot bool   // it calls pg_current_snapshot
 	AsksIfWrote   bool   // it asks for its transaction's id only if that has one
 	Facts         bool   // its own text may ask for sizes, statistics, processes, prepared statements or where settings came from
 	HiddenFact    string // a size or statistic that a function or view asks for, of tables that are not known
