@@ -77,7 +77,7 @@ func TestTallyInAnOpenWindow(t *testing.T) {
 	assert.Equal(t, "1 row of 2 1 0", fmt.Sprint(rows, " row of ", reads))
 }
 
-// A shape then rests from parties, and each statement must still get its own error.
+// A shape then rests from sharing, and each statement must still get its own error.
 func TestTalliesWhosePartiesKeepFailing(t *testing.T) {
 	const readers = 3
 	p := newPair(t, books)
@@ -103,7 +103,7 @@ func TestTalliesWhosePartiesKeepFailing(t *testing.T) {
 			}
 		})
 	}
-	require.Eventually(t, func() bool { // more than two parties' worth, so a rest has come between
+	require.Eventually(t, func() bool { // more than two shared joins' worth, so a rest has come between
 		return t.Failed() || p.cluster.Metric("router-1", `cleave_join_shared_total{answered="false"}`) > 2*(readers-1)
 	}, clustertest.Timeout, poll)
 }

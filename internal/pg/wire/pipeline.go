@@ -49,7 +49,7 @@ const (
 	silent                   // its notices go to the sink, and its rows into a Result if it has a handler
 	bound                    // ends with its Bind, or with the description that it has promised
 	layout                   // ends with the description of what the next step copies out
-	sync
+	syncStep
 )
 
 type step struct {
@@ -166,7 +166,7 @@ func (c *Conn) QueueBeside(q *Query, answer *Result) {
 func (c *Conn) QueueSimple(sql string, h Handler) {
 	c.out.Strings('Q', sql)
 	c.Queued++
-	c.steps = append(c.steps, step{kind: relay, handler: h}, step{kind: sync})
+	c.steps = append(c.steps, step{kind: relay, handler: h}, step{kind: syncStep})
 }
 
 // QueueResume asks an open portal for more rows.
@@ -195,7 +195,7 @@ func (c *Conn) QueueSync() {
 		c.QueueClosePortal("")
 	}
 	c.out.Message('S', nil)
-	c.steps = append(c.steps, step{kind: sync})
+	c.steps = append(c.steps, step{kind: syncStep})
 }
 
 // Nudge sends a message that has no reply. It stops the server's idle timeouts until the end of the next pipeline.
@@ -232,9 +232,9 @@ func (c *Conn) receiveWithin(ctx context.Context) error {
 func (c *Conn) Receive(sink Sink) error {
 	defer clear(c.steps) // or an idle connection would keep its last handlers in memory
 	r := reception{Conn: c, sink: sink, todo: c.steps}
-	if r.awaitsCopy = c.steps[len(c.steps)-1].kind != sync; r.awaitsCopy {
+	if r.awaitsCopy = c.steps[len(c.steps)-1].kind != syncStep; r.awaitsCopy {
 		c.out.Message('H', nil)
-		r.todo = append(r.todo, step{kind: sync})
+		r.todo = append(r.todo, step{kind: syncStep})
 	}
 	c.steps, c.Misbound = c.steps[:0], false
 	err := c.send()

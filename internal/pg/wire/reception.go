@@ -45,7 +45,7 @@ func (r *reception) take(kind byte, body []byte) error {
 	case 'E':
 		return r.fail(convertError(decodeError(body), r.Encoding, toUTF8))
 	case 'Z':
-		if s.kind != sync || len(body) != 1 {
+		if s.kind != syncStep || len(body) != 1 {
 			return ErrMalformed
 		}
 		r.TxStatus, r.todo, r.Encoding = body[0], r.todo[1:], r.reported
@@ -163,7 +163,7 @@ func (r *reception) data(to stepKind, kind byte, body []byte) error {
 
 func (r *reception) complete(kind byte, body []byte) error {
 	s := &r.todo[0]
-	if s.kind == sync || s.kind == describe || s.kind == layout {
+	if s.kind == syncStep || s.kind == describe || s.kind == layout {
 		return ErrMalformed
 	}
 	if s.then != nil {
@@ -205,7 +205,7 @@ func (r *reception) fail(e *pgconn.PgError) error {
 		r.ForgetPrepared()
 	}
 	r.todo[0].parsing = r.todo[0].parsing || IsStalePlan(e)
-	for ; r.todo[0].kind != sync; r.todo = r.todo[1:] {
+	for ; r.todo[0].kind != syncStep; r.todo = r.todo[1:] {
 		if r.todo[0].parsing && r.prepared.names != nil {
 			r.prepared.names.Remove(r.todo[0].statement)
 		}

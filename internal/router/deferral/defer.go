@@ -375,14 +375,14 @@ func (d *Deferral) rehearseIn(at *store.Store, sc *script, q wire.Query, drew bo
 	return result, obstacle, err
 }
 
-func (d *Deferral) sendRehearsal(at *store.Store, sc *script, q wire.Query, drew bool) (p *passenger, obstacle shape.Obstacle, err error) {
+func (d *Deferral) sendRehearsal(at *store.Store, sc *script, q wire.Query, drew bool) (p *rehearsalRun, obstacle shape.Obstacle, err error) {
 	switch {
 	case d.Tx.HasWritten(at):
 		p, err = d.rehearseInside(d.Tx.Participant(at), q)
 	case d.ticket.drawing != nil:
 		p, err = d.rehearseInTurn(at, q)
 	default:
-		p = d.rideJointly(at, sc.joint, q)
+		p = d.runSharedJointly(at, sc.joint, q)
 		d.foreseeScript(sc)
 	}
 	switch {
@@ -408,20 +408,20 @@ func isBadValue(err error) bool {
 	return strings.HasPrefix(code, "22") || strings.HasPrefix(code, "23")
 }
 
-func (d *Deferral) rehearseInside(p *txn.Participant, q wire.Query) (*passenger, error) {
+func (d *Deferral) rehearseInside(p *txn.Participant, q wire.Query) (*rehearsalRun, error) {
 	undo, release := wire.Query{SQL: "ROLLBACK TO cleave_rehearsal"}, wire.Query{SQL: "RELEASE cleave_rehearsal"} // it keeps no lock, like any other
 	var saved, rehearsed, disturbance wire.Result
 	_, err := d.Tx.Exec(p, wire.Query{SQL: "SAVEPOINT cleave_rehearsal"}.To(&saved), q.To(&rehearsed), undo, release,
 		wire.Query{SQL: `SELECT cleave.last_disturbance()`}.To(&disturbance))
 	if err == nil {
 		p.Drew = true
-		return &passenger{results: []wire.Result{rehearsed}, seen: seenBy(p.Store, p.Conn(), disturbance)}, nil
+		return &rehearsalRun{results: []wire.Result{rehearsed}, seen: seenBy(p.Store, p.Conn(), disturbance)}, nil
 	}
 	if !saved.Completed() || rehearsed.Completed() || !state.IsFaultOfValues(err) && !strings.HasPrefix(sqlstate.Of(err), "23") && !shape.IsOutdated(err) {
 		return nil, err
 	}
 	_, undone := d.Tx.Exec(p, undo, release)
-	return &passenger{err: err}, undone
+	return &rehearsalRun{err: err}, undone
 }
 
 // putOff adds a statement whose description, and nothing else of its answer, is to go to the client.

@@ -12,7 +12,7 @@ import (
 	"cleave/internal/router/txn"
 )
 
-// A checkout may ask for its order's id first, with nextval. In a crowd that statement runs in a shuttle, and so shares its
+// A checkout may ask for its order's id first, with nextval. In a crowd that statement runs in a shared pipeline, and so shares its
 // backend and its replicated write.
 
 // sharesDraw says whether that is worthwhile. An id that follows an update must come from its ticket.
@@ -40,7 +40,7 @@ func (d *Deferral) tryDraw(r *state.Request) (tag string, err error) {
 		return "", nil
 	}
 	d.use.shows = []string{t.Table.Qualified}
-	p := d.ride(at, txn.EnterQuery(t.Table.Group), d.use.query)
+	p := d.runShared(at, txn.EnterQuery(t.Table.Group), d.use.query)
 	if !p.kept {
 		return "", d.Tx.Interruption()
 	}
@@ -62,7 +62,7 @@ func (d *Deferral) tryDraw(r *state.Request) (tag string, err error) {
 	return "SELECT 1", nil
 }
 
-// lockSequences comes before a commit that writes. A draw in a shuttle has left no lock for ALTER SEQUENCE to wait for. Deferred
+// lockSequences comes before a commit that writes. A draw in a shared pipeline has left no lock for ALTER SEQUENCE to wait for. Deferred
 // statements take that lock when they run, so this is for the stores that have none.
 func (d *Deferral) lockSequences() error {
 	if !d.Any() && !slices.ContainsFunc(d.Tx.Participants(), func(p *txn.Participant) bool { return p.Writer }) {

@@ -91,7 +91,7 @@ func (d *Deferral) specOfGuest(at *store.Store, t *template, rows []string) *sha
 		if sc.probe, err = table.Keys(); err != nil {
 			return err
 		}
-		p := d.ride(at, wire.Query{SQL: sc.probe.SQL})
+		p := d.runShared(at, wire.Query{SQL: sc.probe.SQL})
 		if p.err == nil && string(p.results[0].Rows[0][0]) != "t" {
 			return errDenied
 		}

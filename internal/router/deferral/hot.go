@@ -28,7 +28,7 @@ type HotRows struct {
 
 	// A store feels all routers together, so each has its share of these.
 	crowd     int // transactions at once that make a rush, in which a connection for each would be felt
-	pipelines int // of one shuttle at once, which spare a passenger the wait for a whole round trip before its own
+	pipelines int // of one lane at once, which spare a rehearsal the wait for a whole round trip before its own
 
 	heat      *hot.Heat
 	door      hot.Door
@@ -45,7 +45,7 @@ type HotRows struct {
 	library   *shape.Library
 	answers   *lru.Cache[statementKey, *sync.Map]
 	scarce    sync.Map // its keys are the rows that a session has stopped yielding on
-	shuttles  sync.Map // shuttleKey -> *shuttle
+	lanes     sync.Map // laneKey -> *rehearsalLane
 	errands   *lru.Cache[errandKey, *shape.Errand]
 }
 

@@ -62,13 +62,13 @@ func (c *caching) queueDiscard(conn *pool.Conn) {
 }
 
 // rehearseInTurn runs a rehearsal that draws after an update. It has a connection to itself, which holds its baton.
-func (d *Deferral) rehearseInTurn(at *store.Store, q wire.Query) (p *passenger, err error) {
+func (d *Deferral) rehearseInTurn(at *store.Store, q wire.Query) (p *rehearsalRun, err error) {
 	settings, err := d.keeper.RehearsalSettings()
 	if err != nil {
 		return nil, err
 	}
 	k := &d.ticket
-	p = &passenger{}
+	p = &rehearsalRun{}
 	p.err = d.Tx.Outside(at, d.Login, settings, func(conn *pool.Conn) error {
 		if _, err := conn.Exec(context.Background(), k.newBaton()); err != nil {
 			return err

@@ -115,7 +115,7 @@ func (d *Deferral) readOutside(tables []*catalog.Relation, queries ...wire.Query
 		return nil
 	}
 	g := at.Last()
-	p := d.ride(at, queries...)
+	p := d.runShared(at, queries...)
 	if p.err != nil || !g.Valid() || at.Vouch(d.Tx.Context(), g) != nil {
 		logRehearsal(queries[len(queries)-1], p.err)
 		return nil

@@ -168,7 +168,7 @@ func (d *Deferral) runReading(at *store.Store, stored []*catalog.Relation, q wir
 	if stored != nil {
 		d.announceReads(stored)
 		results = d.readOutside(stored, queries...)
-	} else if p := d.ride(at, queries...); p.err == nil {
+	} else if p := d.runShared(at, queries...); p.err == nil {
 		results = p.results
 	} else {
 		logRehearsal(q, p.err)

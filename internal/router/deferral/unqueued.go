@@ -150,7 +150,7 @@ func (d *Deferral) takenOf(r *state.Request, tables []*catalog.Relation, rows []
 	if err != nil {
 		return nil, false
 	}
-	p := d.ride(at, wire.Query{
+	p := d.runShared(at, wire.Query{
 		SQL: sql, Once: true, Params: r.Query.Params, ParamFormats: r.Query.ParamFormats, ParamOIDs: told.paramOIDs, ResultFormats: []int16{pgtype.BinaryFormatCode},
 	})
 	if p.err != nil {

@@ -8,7 +8,6 @@ import (
 
 	"cleave/internal/cross/join"
 	"cleave/internal/pg/wire"
-	"cleave/internal/router/carpool"
 	"cleave/internal/router/clock"
 	"cleave/internal/router/ddl"
 	"cleave/internal/router/deferral"
@@ -17,7 +16,6 @@ import (
 	"cleave/internal/router/settings"
 	"cleave/internal/router/state"
 	"cleave/internal/router/txn"
-	"cleave/internal/store"
 )
 
 // Executor runs statements in the stores, and commits their writes.
@@ -29,7 +27,7 @@ type Executor struct {
 	*replies           // of the present call
 	between    replies // for what runs outside any, such as the commit at a Sync
 	joinMemory *join.Memory
-	lanes      *store.ByStore[carpool.Lane]
+	lanes      *ReadLanes
 
 	// These last as long as a transaction.
 	conns     state.ByStore[connNotes]
@@ -74,7 +72,7 @@ type connNotes struct {
 }
 
 // Init readies a session's.
-func (x *Executor) Init(s *state.Session, all Parts, client Client, memory *join.Memory, lanes *store.ByStore[carpool.Lane]) {
+func (x *Executor) Init(s *state.Session, all Parts, client Client, memory *join.Memory, lanes *ReadLanes) {
 	*x = Executor{Session: s, Parts: all, client: client, joinMemory: memory, lanes: lanes, conns: state.NewByStore[connNotes](s)}
 	x.replies, x.between.relay = &x.between, relay{x: x, of: &x.between}
 }

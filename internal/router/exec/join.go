@@ -15,7 +15,6 @@ import (
 	"cleave/internal/commit/xact"
 	"cleave/internal/cross/join"
 	"cleave/internal/pg/wire"
-	"cleave/internal/router/carpool"
 	"cleave/internal/router/state"
 	"cleave/internal/router/strategy"
 	"cleave/internal/router/txn"
@@ -67,8 +66,8 @@ func (x *Executor) runAcross(homes []*store.Store, r *state.Request) (string, er
 	if errors.Is(err, errOutdated) || errors.Is(err, errMoved) {
 		return "", cmp.Or[error](a.awaitNewer(), &AgainError{Cause: err})
 	}
-	if errors.Is(err, errHostFailed) {
-		r.Join.Parties++
+	if errors.Is(err, errLeaderFailed) {
+		r.Join.FailedLeaders++
 		return "", &AgainError{Cause: err}
 	}
 	if errors.Is(err, txn.ErrMomentGone) {
@@ -92,7 +91,7 @@ func (x *Executor) onlyAnswers(r *state.Request) bool {
 func (a *across) run(r *state.Request) (tag string, err error) {
 	x := a.x
 	defer a.memory.Release()
-	defer a.leaveParty()
+	defer a.leaveSharedJoin()
 	a.evaluating = false
 	home, query, err := a.rewrite(r)
 	if err != nil {
@@ -135,7 +134,7 @@ func (a *across) run(r *state.Request) (tag string, err error) {
 		p.Owe(a.afterwards[i])
 	}
 	if err == nil {
-		a.serveParty(r, home)
+		a.serveCompanions(r, home)
 	}
 	if e, ok := errors.AsType[*pgconn.PgError](err); ok {
 		e.Position = 0 // is not in the client's text
@@ -169,7 +168,7 @@ type across struct {
 	snapshotted []*txn.Participant // by takeSnapshots
 	ownBegin    string             // the transaction's, from before that
 	member      membership
-	answer      *carpool.Answer // from its party's host
+	answer      *wire.Answer // from the leader of a shared join
 
 	connecting func() error // nil unless that has been put off
 }
@@ -285,7 +284,7 @@ func (a *across) takeSnapshots(r *state.Request, request join.Request) error {
 		return err
 	}
 	booked := func(*txn.Moment) {}
-	if a.mayJoinParty(r) {
+	if a.mayShare(r) {
 		booked = a.enrolment(r, join.AsCompanion(request))
 	}
 	moment, err := x.Tx.AwaitMoment(a.snapshotted, a.tables, r.Join.MissedCut, booked)
@@ -293,7 +292,7 @@ func (a *across) takeSnapshots(r *state.Request, request join.Request) error {
 		return err
 	}
 	defer moment.Leave()
-	if a.answer, err = a.awaitHost(); a.answer != nil || err != nil {
+	if a.answer, err = a.awaitLeader(); a.answer != nil || err != nil {
 		return err
 	}
 	if err := x.Tx.ShareMoment(moment, a.snapshotted, a.tables, a.holdIn); err != nil {

@@ -10,11 +10,10 @@ import (
 	"cleave/internal/commit/xact"
 	"cleave/internal/cross/join"
 	"cleave/internal/pg/wire"
-	"cleave/internal/router/carpool"
 	"cleave/internal/router/state"
 )
 
-// Before a party waits for a cut, it tries to do without one, by a tally (join/tally.go). Its host's own statement goes in the same
+// Before a shared join waits for a cut, it tries to do without one, by a tally (join/tally.go). Its leader's own statement goes in the same
 // pipelines as the others.
 
 const (
@@ -30,7 +29,7 @@ var noWorkers = wire.Query{SQL: "SET LOCAL max_parallel_workers = 0"}
 // tally gives the statement its answer, or else leaves it ready for a cut.
 func (a *across) tally(r *state.Request, request join.Request) (err error) {
 	request.Optimistic = a
-	if !a.mayTally || a.x.Off.Has(shortcut.Tallies) || !a.mayJoinParty(r) || slices.ContainsFunc(a.tables, func(t xact.Table) bool { return xact.SchemaCrossed(t.Store.Last().State) }) {
+	if !a.mayTally || a.x.Off.Has(shortcut.Tallies) || !a.mayShare(r) || slices.ContainsFunc(a.tables, func(t xact.Table) bool { return xact.SchemaCrossed(t.Store.Last().State) }) {
 		return nil
 	}
 	me := join.AsCompanion(request)
@@ -41,23 +40,24 @@ func (a *across) tally(r *state.Request, request join.Request) (err error) {
 			}
 		}
 		a.enrolment(r, me)(nil)
-		party := a.member.party
-		if party == nil { // its shape is resting from parties
+		m := a.member
+		if m.sharedJoin == nil { // its shape is resting from sharing
 			break
 		}
-		if a.member.seat == host {
-			err = a.hostTally(r, request, me)
-		} else if a.answer, err = a.awaitHost(); errors.Is(err, errHostFailed) {
+		if m.leads() {
+			err = a.leadTally(r, request)
+		} else if a.answer, err = a.awaitLeader(); errors.Is(err, errLeaderFailed) {
 			err = nil
 		}
-		if a.leaveParty(); a.answer != nil || err != nil || !party.wasServed() {
+		a.leaveSharedJoin()
+		if _, served := m.Finished(); a.answer != nil || err != nil || !served {
 			break
 		}
 	}
 	return err
 }
 
-func (a *across) hostTally(r *state.Request, request join.Request, me join.Companion) error {
+func (a *across) leadTally(r *state.Request, request join.Request) error {
 	x, m := a.x, a.member
 	sleep.For(x.Tx.Context(), m.all.untilTally())
 	began := m.beginTally()
@@ -69,14 +69,14 @@ func (a *across) hostTally(r *state.Request, request join.Request, me join.Compa
 	if err := a.hold(); err != nil { // which takes the snapshots
 		return err
 	}
-	answers := a.answerByTally(r, request, append(slices.Clip(m.party.companions), me), append(slices.Clip(m.party.described), r.Portal.Describe))
+	answers := a.answerByTally(r, request)
 	if err := a.Confirm(x.Tx.Context()); err != nil {
 		return err
 	}
-	if n := len(answers) - 1; n >= 0 && answers[n].Tag != "" {
-		a.answer = &answers[n]
+	if answers != nil && answers[0].Tag != "" {
+		a.answer = &answers[0]
 	}
-	m.end(answers)
+	m.Finish(answers)
 	m.endTally(time.Since(began))
 	x.Tx.RollBack()
 	x.Tx.DropAll(a.snapshotted)
@@ -84,39 +84,39 @@ func (a *across) hostTally(r *state.Request, request join.Request, me join.Compa
 }
 
 // answerByTally returns nil after any error, since that may be anyone's. Each statement meets its own again.
-func (a *across) answerByTally(r *state.Request, request join.Request, all []join.Companion, described []bool) []carpool.Answer {
+func (a *across) answerByTally(r *state.Request, request join.Request) []wire.Answer {
 	for _, p := range a.participants {
 		p.Owe(limitCompanions)
 		p.Owe(noWorkers)
 	}
-	home, finals, err := join.Tally(a.x.Tx.Context(), request, all)
+	home, finals, err := join.Tally(a.x.Tx.Context(), request, a.member.statements())
 	if finals == nil || err != nil {
 		return nil
 	}
-	return a.evaluateAll(r, home, finals, described)
+	return a.evaluateAll(r, home, finals)
 }
 
-func (all *parties) untilTally() time.Duration {
+func (all *sharedJoins) untilTally() time.Duration {
 	all.mu.Lock()
 	defer all.mu.Unlock()
 	return time.Until(all.nextTally)
 }
 
-// beginTally closes the party, since nobody may be answered from snapshots that are older than its statement.
-func (m membership) beginTally() time.Time {
-	all, now := m.all, time.Now()
+// beginTally closes it, since nobody may be answered from snapshots that are older than its statement.
+func (j *sharedJoin) beginTally() time.Time {
+	all, now := j.all, time.Now()
 	all.mu.Lock()
 	defer all.mu.Unlock()
-	m.close()
+	j.close()
 	all.nextTally = now.Add(min(tallyGap*all.lastTally, longestTallyGap))
 	return now
 }
 
-func (m membership) endTally(took time.Duration) {
-	all := m.all
+func (j *sharedJoin) endTally(took time.Duration) {
+	all := j.all
 	all.mu.Lock()
 	defer all.mu.Unlock()
-	if all.lastTally = took; len(m.party.companions) == 0 && all.open[m.key] == nil {
+	if all.lastTally = took; len(j.Members) == 1 && all.open[j.Key] == nil {
 		all.nextTally = time.Time{}
 	}
 }

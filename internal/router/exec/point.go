@@ -1,21 +1,77 @@
 package exec
 
 import (
+	"strconv"
 	"sync/atomic"
 	"time"
 
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+
+	"cleave/internal/base/combine"
 	"cleave/internal/base/shortcut"
 	"cleave/internal/pg/wire"
-	"cleave/internal/router/carpool"
 	"cleave/internal/router/state"
 	"cleave/internal/router/strategy"
 	"cleave/internal/router/txn"
 	"cleave/internal/sql/analyze"
 	"cleave/internal/store"
+	"cleave/internal/store/pool"
 )
 
-// Beside a sale, a read waits for company if its session's last one ended leisure ago. So a run of reads is hardly slowed.
-const leisure = 10 * time.Millisecond
+// A few point reads at a time go to a store by themselves. Whoever finds no room waits with its connection, and sends those that
+// come meanwhile in its own pipeline. If anything fails or is slow, each runs by itself.
+
+const (
+	// Beside a sale, a read waits for company if its session's last one ended leisure ago. So a run of reads is hardly slowed.
+	leisure = 10 * time.Millisecond
+	// pointLimit is the longest that one read can hold up the others.
+	pointLimit     = 25 * time.Millisecond
+	maxPointReads  = 32
+	maxPointAnswer = wire.MaxSharedAnswers / maxPointReads // bytes
+)
+
+var (
+	sharedReadsTotal = promauto.NewCounterVec(prometheus.CounterOpts{
+		Name: "cleave_shared_reads_total", Help: "Point reads that shared a pipeline with other sessions', by outcome: answered, or repeated alone.",
+	}, []string{"outcome"})
+	readsAnswered, readsRepeated = sharedReadsTotal.WithLabelValues("answered"), sharedReadsTotal.WithLabelValues("repeated")
+
+	limitPointReads = timeoutQuery(pointLimit)
+)
+
+func timeoutQuery(limit time.Duration) wire.Query {
+	return wire.Query{SQL: "SELECT pg_catalog.set_config('statement_timeout', '" + strconv.FormatInt(limit.Milliseconds(), 10) + "', true)"}
+}
+
+// readClass is equal for the reads that would be given the same connection, in the same state.
+type readClass struct {
+	Primary        *store.Primary
+	User, Settings string
+	Role           uint32
+	View, Schema   uint64
+	Catalog        int64
+}
+
+// readKey describes the connection of a shared pipeline's leader.
+type readKey struct {
+	class    readClass
+	defaults *pool.Defaults
+}
+
+type readLane = wire.Lane[readKey, wire.Read]
+
+// ReadLanes are where a router's point reads gather.
+type ReadLanes struct{ store.ByStore[readLane] }
+
+// NewReadLanes returns a router's.
+func NewReadLanes() *ReadLanes {
+	lanes := &ReadLanes{}
+	lanes.Init = func(_ *store.Store, l *readLane) {
+		l.Limits = wire.Limits{Width: 4, Gap: combine.CrowdGap, MaxSize: maxPointReads, MaxWait: combine.CrowdGap, MaxHold: pointLimit}
+	}
+	return lanes
+}
 
 // pointMemo is kept with the plan of a read that has been a whole transaction.
 type pointMemo struct {
@@ -41,10 +97,11 @@ func (x *Executor) runPoint(p *txn.Participant, r *state.Request) (string, error
 	if !memo.quick.Load() {
 		return x.runOnTrial(p, r, memo)
 	}
-	lane, read := x.lanes.Of(p.Store), carpool.Read{Guards: x.Tx.ReadGuards(p, r.Reads), Query: &r.Query, Describe: r.Portal.Describe}
+	lane, read := x.lanes.Of(p.Store), wire.Read{Guards: x.Tx.ReadGuards(p, r.Reads), Query: &r.Query, Describe: r.Portal.Describe}
 	read.Shareable = strategy.SameForAll(r.Plan)
+	patient := false
 	if x.Deferral.Crowded() {
-		read.Patient = time.Since(x.lastPoint) > leisure
+		patient = time.Since(x.lastPoint) > leisure
 		defer func() { x.lastPoint = time.Now() }()
 	}
 	if r.Probe != nil {
@@ -53,24 +110,21 @@ func (x *Executor) runPoint(p *txn.Participant, r *state.Request) (string, error
 	if r.Listing != nil {
 		read.Listing = &listingQuery
 	}
-	answer, seated := x.ride(lane.Waiting(), p, r, read)
-	if !seated {
+	answer, joined := x.joinReads(lane, p, r, read, patient)
+	if !joined {
 		if err := x.Tx.OpenAlone(p); err != nil {
 			return "", err
 		}
-		answer, seated = x.ride(lane.Waiting(), p, r, read)
+		answer, joined = x.joinReads(lane, p, r, read, patient)
 	}
-	if !seated {
-		place, car := lane.Enter(x.classOf(r, p.Conn().Primary), read, p.Conn())
-		if car == nil {
+	if !joined {
+		place, shared := lane.Lead(readKey{x.classOf(r, p.Conn().Primary), p.Conn().Defaults}, read, patient)
+		if shared == nil {
 			defer lane.Leave(place)
 			return x.runAlone(p, r)
 		}
-		answer = car.Drive(p.Conn(), func(to wire.Sink) error {
-			defer lane.Leave(place)
-			p.CloseRead(r.Version)
-			return x.Tx.Receive(p, to)
-		})
+		x.leadReads(shared, p, r, func() { lane.Leave(place) })
+		answer = shared.Await(0)
 	}
 	if answer == nil {
 		return x.runOnTrial(p, r, memo)
@@ -93,22 +147,50 @@ func (x *Executor) runOnTrial(p *txn.Participant, r *state.Request, memo *pointM
 	}
 	began, start, size := time.Now(), x.Out.Mark(), len(x.Out.Buffer)
 	tag, err := x.runAlone(p, r)
-	small := x.Out.Unsent(start) && len(x.Out.Buffer)-size <= carpool.MaxAnswer
-	memo.quick.Store(err == nil && !x.Attempt.Told && small && time.Since(began) < carpool.Limit/2)
+	small := x.Out.Unsent(start) && len(x.Out.Buffer)-size <= maxPointAnswer
+	memo.quick.Store(err == nil && !x.Attempt.Told && small && time.Since(began) < pointLimit/2)
 	return tag, err
 }
 
-func (x *Executor) ride(car *carpool.Car, p *txn.Participant, r *state.Request, read carpool.Read) (_ *carpool.Answer, seated bool) {
-	g := p.Store.Last()
-	if car == nil || !g.Valid() || !p.BarrierCovers(g.Primary) {
+// joinReads returns nil if the read has got no answer in another session's pipeline.
+func (x *Executor) joinReads(lane *readLane, p *txn.Participant, r *state.Request, read wire.Read, patient bool) (_ *wire.Answer, joined bool) {
+	shared, g := lane.Open(), p.Store.Last()
+	if shared == nil || !g.Valid() || !p.BarrierCovers(g.Primary) {
 		return nil, false
 	}
-	x.Keeper.NoteDefaults(car.Defaults)
-	return car.Ride(x.classOf(r, g.Primary), read)
+	if x.Keeper.NoteDefaults(shared.Key.defaults); x.classOf(r, g.Primary) != shared.Key.class {
+		return nil, false
+	}
+	index, joined := lane.Join(shared, read, patient)
+	if !joined {
+		return nil, false
+	}
+	return shared.Await(index), true
 }
 
-func (x *Executor) classOf(r *state.Request, at *store.Primary) carpool.Class {
-	return carpool.Class{
+// leadReads sends all the members' reads, and calls received before it lets them go.
+func (x *Executor) leadReads(shared *wire.Shared[readKey, wire.Read], p *txn.Participant, r *state.Request, received func()) {
+	shared.OnFinish = func(answered bool) {
+		if answered {
+			readsAnswered.Add(float64(len(shared.Members)))
+		} else {
+			readsRepeated.Add(float64(len(shared.Members)))
+		}
+	}
+	var answers []wire.Answer
+	defer func() {
+		received()
+		shared.Finish(answers)
+	}()
+	p.Conn().QueueSilent(&limitPointReads)
+	reads := p.Conn().QueueReads(shared.Members)
+	p.CloseRead(r.Version)
+	defer shared.GiveUpAfter(pointLimit).Stop() // only now, since the queries were the members' until they were queued
+	answers = reads.Answers(x.Tx.Receive(p, reads))
+}
+
+func (x *Executor) classOf(r *state.Request, at *store.Primary) readClass {
+	return readClass{
 		Primary: at, User: x.Login.User, Role: x.Login.ID, Settings: x.Settings.Key(),
 		View: x.Tx.View.Stamp, Schema: x.Tx.SchemaStamp(), Catalog: r.Version,
 	}

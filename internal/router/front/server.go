@@ -22,15 +22,14 @@ import (
 	"cleave/internal/base/socket"
 	"cleave/internal/cross/foreignkey"
 	"cleave/internal/cross/join"
-	"cleave/internal/router/carpool"
 	"cleave/internal/router/clock"
 	"cleave/internal/router/deferral"
+	"cleave/internal/router/exec"
 	"cleave/internal/router/lazy"
 	"cleave/internal/router/order"
 	"cleave/internal/router/sequences"
 	"cleave/internal/router/settings"
 	"cleave/internal/router/state"
-	"cleave/internal/store"
 	"cleave/internal/store/pool"
 )
 
@@ -73,7 +72,7 @@ type common struct {
 	prober    *foreignkey.Prober
 	hot       *deferral.HotRows
 	joins     *join.Memory
-	lanes     *store.ByStore[carpool.Lane]
+	lanes     *exec.ReadLanes
 }
 
 // NewServer takes the pools of the router's batches, which count against a role's limit too. Orders carries out the commands of teams.
@@ -87,7 +86,7 @@ func NewServer(router *state.Shared, self config.Router, hot *deferral.HotRows, 
 	r.common = common{
 		settings: settings.NewShared(router), clock: clock.NewShared(), sequences: &sequences.Shared{},
 		prober: foreignkey.NewProber(router.Token, router.Pools), hot: hot, joins: join.NewMemory(),
-		lanes: &store.ByStore[carpool.Lane]{},
+		lanes: exec.NewReadLanes(),
 	}
 	r.index = slices.IndexFunc(router.Cluster.Routers, func(other config.Router) bool { return other.Name == self.Name })
 	r.lastPID.Store(rand.Uint32()) // so that an id from before a restart is unlikely to be in use

@@ -105,10 +105,10 @@ const SentTag = "\x00sent"
 
 // JoinTries is what the earlier tries of a statement that spans stores have met.
 type JoinTries struct {
-	Failure   error // of a fetch's filter
-	Unsteady  int   // changes to its policies' tables
-	Parties   int   // whose hosts have failed it
-	MissedCut bool  // its snapshots were gone before it had its connections
+	Failure       error // of a fetch's filter
+	Unsteady      int   // changes to its policies' tables
+	FailedLeaders int   // of the shared joins that it has been in
+	MissedCut     bool  // its snapshots were gone before it had its connections
 }
 
 // Followers are the client's next statements, when they go in a request's pipeline.

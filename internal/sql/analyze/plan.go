@@ -145,7 +145,7 @@ type Plan struct {
 	SeenToWrite Flag // a store has found that it writes, although nothing here shows that
 
 	// Memos let other packages keep work with the plan.
-	Memo, StepMemo, HotMemo, LocalMemo, JoinMemo, PartyMemo, PointMemo, StampMemo, BarrierMemo, TimeMemo atomic.Value
+	Memo, StepMemo, HotMemo, LocalMemo, JoinMemo, ShareMemo, PointMemo, StampMemo, BarrierMemo, TimeMemo atomic.Value
 
 	Path    []string // the search_path that names were resolved by
 	Version int64    // of the catalog
