@@ -17,14 +17,14 @@ import (
 
 // The policy makes every such join take a cut. Account 4 has more entries than a companion may fetch.
 const (
-	partySchema = `CREATE TABLE accounts (id int PRIMARY KEY, balance int DEFAULT 0, at timestamptz DEFAULT '2020-01-01 UTC');
+	sharedJoinSchema = `CREATE TABLE accounts (id int PRIMARY KEY, balance int DEFAULT 0, at timestamptz DEFAULT '2020-01-01 UTC');
 		CREATE TABLE entries (id serial PRIMARY KEY, account int, amount int); CREATE INDEX ON entries (account);
 		CREATE TABLE notes (id serial PRIMARY KEY, account int, words text); CREATE INDEX ON notes (account);
 		INSERT INTO accounts SELECT generate_series(1, 12);
 		INSERT INTO notes (account, words) SELECT id, repeat('x', CASE id WHEN 4 THEN 100000 ELSE id END) FROM accounts;
 		CREATE ROLE stranger; CREATE ROLE clerk; GRANT SELECT ON ALL TABLES IN SCHEMA public TO clerk;
 		ALTER TABLE accounts ENABLE ROW LEVEL SECURITY; CREATE POLICY nothing ON accounts USING (false)`
-	partySQL = `SELECT balance, (SELECT coalesce(sum(amount), 0) FROM entries WHERE account = a.id) / $2,
+	sharedJoinSQL = `SELECT balance, (SELECT coalesce(sum(amount), 0) FROM entries WHERE account = a.id) / $2,
 		(SELECT max(length(words)) FROM notes WHERE account = a.id), at::text FROM accounts a WHERE id = $1`
 )
 
@@ -33,7 +33,7 @@ func (r pointReader) joinRound(t *testing.T, n int) {
 	var balance, sum, length int
 	var at string
 	read := func(id, divisor int) error {
-		return r.QueryRow(t.Context(), partySQL, r.mode, id, divisor).Scan(&balance, &sum, &length, &at)
+		return r.QueryRow(t.Context(), sharedJoinSQL, r.mode, id, divisor).Scan(&balance, &sum, &length, &at)
 	}
 	switch {
 	case r.id == 1:
@@ -67,7 +67,7 @@ func TestSharedJoinsKeepTheirOwnAnswers(t *testing.T) {
 		_, err := conn.Exec(t.Context(), sql)
 		require.NoError(t, err)
 	}
-	exec(c.Connect(0), partySchema)
+	exec(c.Connect(0), sharedJoinSchema)
 	for _, group := range []string{"entries", "notes"} {
 		c.Run("group", "create", group, "--owner", "shop", "--tables", group)
 		c.Run("move", group, "--to", "orders")

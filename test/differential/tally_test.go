@@ -78,7 +78,7 @@ func TestTallyInAnOpenWindow(t *testing.T) {
 }
 
 // A shape then rests from sharing, and each statement must still get its own error.
-func TestTalliesWhosePartiesKeepFailing(t *testing.T) {
+func TestSharedTalliesThatKeepFailing(t *testing.T) {
 	const readers = 3
 	p := newPair(t, books)
 	p.move("credits", "credits", "east")

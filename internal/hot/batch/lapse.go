@@ -53,7 +53,7 @@ const renewalEvery = 200 * time.Millisecond
 
 // KeepRenewing follows a request. If others may wait for what that has got, they do so for as long as the transaction's activity shows that to be no deadlock.
 func (c *Client) KeepRenewing(t *Txn, want queue.Want, stores []int, activity func() (goesOn, blocked bool)) {
-	if t.renews || t.at == nil || !slices.Contains([]queue.Want{queue.Ticket, queue.Hold, queue.Claim, queue.Stake}, want) {
+	if t.renews || t.at == nil || !slices.Contains([]queue.Want{queue.Ticket, queue.Hold, queue.Claim, queue.Interest}, want) {
 		return
 	}
 	ctx, stop := context.WithCancel(c.own.Stores.Context())

@@ -16,8 +16,8 @@ import (
 // pin answers a roamer once those rows are locked.
 func (s *Service) pin(c *call, a queue.Answer) {
 	var locking sync.WaitGroup
-	for sc, rows := range s.byScout(a.Awaited, a.Traces) {
-		locking.Go(func() { sc.report(rows, func(conn *pool.Conn) { go s.keepPin(a.ID, conn) }) })
+	for insp, rows := range s.byInspector(a.Awaited, a.Traces) {
+		locking.Go(func() { insp.report(rows, func(conn *pool.Conn) { go s.keepPin(a.ID, conn) }) })
 	}
 	go func() {
 		locking.Wait()

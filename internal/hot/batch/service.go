@@ -80,7 +80,7 @@ type Service struct {
 	queue    *queue.Queue
 	calls    map[queue.ID]*call
 	callers  map[context.Context]map[queue.ID]bool // each connection's transactions
-	tables   map[string]*scout                     // by store and table
+	tables   map[string]*inspector                 // by store and table
 	runs     map[*queue.Batch]*run
 	heeded   map[Noted]int64
 	warmed   time.Time // by readyForFlips
@@ -116,7 +116,7 @@ type call struct {
 func NewService(c Cluster) *Service {
 	s := &Service{
 		Cluster: c, prober: foreignkey.NewProber(c.Token, c.Pools), events: make(chan func(time.Time), 4096), queue: queue.New(),
-		calls: map[queue.ID]*call{}, callers: map[context.Context]map[queue.ID]bool{}, tables: map[string]*scout{},
+		calls: map[queue.ID]*call{}, callers: map[context.Context]map[queue.ID]bool{}, tables: map[string]*inspector{},
 		runs: map[*queue.Batch]*run{}, heeded: map[Noted]int64{}, name: rand.Text()[:12], ranks: xact.NewRanks(),
 	}
 	s.others = barrier.Ignoring(c.Stores, s.order.has)
@@ -298,7 +298,7 @@ func (s *Service) ask(now time.Time, c *call) {
 	}
 	for _, spec := range c.specs {
 		if spec.Update != nil {
-			s.scoutFor(spec.Name()).learn(spec, c.origin)
+			s.inspectorFor(spec.Name()).learn(spec, c.origin)
 		}
 	}
 	for _, n := range c.Notes {
@@ -358,9 +358,9 @@ func (s *Service) perform(action queue.Action) {
 				c.reply.Verdict = queue.Denied
 			}
 		}()
-	case queue.Scout:
-		for sc, rows := range s.byScout(a.Rows, a.Traces) {
-			go sc.look(rows, a.Patient)
+	case queue.Inspection:
+		for insp, rows := range s.byInspector(a.Rows, a.Traces) {
+			go insp.look(rows, a.Patient)
 		}
 	case queue.Start:
 		s.runs[a.Batch] = s.newRun(a.Batch)

@@ -37,14 +37,14 @@ func TestATurnGoesOnlyToABatchThatHasNotEnded(t *testing.T) {
 }
 
 // The old store fails every look at a row that has moved. If that passed for a lock, its commits would wait for good.
-func TestAScoutGivesUpOnATableThatHasMoved(t *testing.T) {
+func TestAnInspectorGivesUpOnATableThatHasMoved(t *testing.T) {
 	t.Parallel()
-	owner, sc := &store.Store{}, &scout{Service: idleService()}
-	sc.Picture = func() Picture { return Picture{Owner: func(int) (*store.Store, bool) { return owner, true }} }
-	sc.learn(&shape.Spec{Target: shape.Target{Store: "west"}}, nil)
+	owner, insp := &store.Store{}, &inspector{Service: idleService()}
+	insp.Picture = func() Picture { return Picture{Owner: func(int) (*store.Store, bool) { return owner, true }} }
+	insp.learn(&shape.Spec{Target: shape.Target{Store: "west"}}, nil)
 	for name, want := range map[string]bool{"west": true, "east": false} {
 		owner.Name = name
-		require.Equal(t, want, sc.mayPass(errUnsettled), name)
+		require.Equal(t, want, insp.mayPass(errUnsettled), name)
 	}
 }
 
@@ -61,7 +61,7 @@ func (s *Service) verdict(t *testing.T, id queue.ID, r queue.Request) queue.Verd
 			if answer, ok := action.(queue.Answer); ok {
 				return answer.Verdict
 			}
-			for _, row := range action.(queue.Scout).Rows {
+			for _, row := range action.(queue.Inspection).Rows {
 				s.queue.Seen(now, row, queue.Sighting{Version: 7})
 			}
 		}

@@ -20,7 +20,7 @@ import (
 const (
 	expectMethod = "expect/1"
 	warmEvery    = time.Second
-	warmConns    = 7 // for a lane's batches and its scouts
+	warmConns    = 7 // for a lane's batches and its inspectors
 	warmOwnConns = 4 // for draws, barriers, marks and watches
 )
 

@@ -21,13 +21,13 @@ type pass struct {
 // advance is one walk along the line.
 type advance struct {
 	*Queue
-	now      time.Time
-	forming  map[string]*Batch // by lane
-	tables   map[string]*roaming
-	ticketed map[string]bool // what hasTickets has found since the last ticket
-	scouts   []string
-	hurried  bool // one of those is for a request that is not Patient
-	waiting  bool
+	now         time.Time
+	forming     map[string]*Batch // by lane
+	tables      map[string]*roaming
+	ticketed    map[string]bool // what hasTickets has found since the last ticket
+	inspections []string
+	hurried     bool // one of those is for a request that is not Patient
+	waiting     bool
 
 	unbatched int    // members
 	followers []*txn // those of them that could have their rows, and have found no place in a batch
@@ -44,9 +44,9 @@ func (q *Queue) Advance(now time.Time) (actions []Action, waiting bool) {
 	a.survey()
 	for _, t := range q.line {
 		if t.waits() {
-			scouts := len(a.scouts)
+			inspections := len(a.inspections)
 			a.serve(t)
-			a.hurried = a.hurried || len(a.scouts) > scouts && !t.Patient
+			a.hurried = a.hurried || len(a.inspections) > inspections && !t.Patient
 			a.waiting = a.waiting || t.waits()
 		}
 		if t.Want == Hold || t.Want == Approach || t.near && t.held == nil && now.Sub(t.since) < backlogPatience {
@@ -58,12 +58,12 @@ func (q *Queue) Advance(now time.Time) (actions []Action, waiting bool) {
 	a.admitFollowers()
 	a.unpark()
 	a.startBatches()
-	if a.scouts != nil {
-		traces := make([]Trace, len(a.scouts))
-		for i, name := range a.scouts {
+	if a.inspections != nil {
+		traces := make([]Trace, len(a.inspections))
+		for i, name := range a.inspections {
 			traces[i] = q.rows[name].trace
 		}
-		q.actions = append(q.actions, Scout{a.scouts, traces, !a.hurried})
+		q.actions = append(q.actions, Inspection{a.inspections, traces, !a.hurried})
 	}
 	if now.Sub(q.swept) > keptFor {
 		q.sweep(now)
@@ -124,8 +124,8 @@ func (a *advance) serve(t *txn) {
 		a.letDraw(t)
 	case Commit:
 		a.admit(t)
-	case Stake:
-		t.staked = true
+	case Interest:
+		t.interested = true
 		a.answer(t, Granted)
 	case Outwait:
 		a.outwait(t)
@@ -170,20 +170,20 @@ func (a *advance) claim(t *txn) {
 	a.answer(t, verdict)
 }
 
-// clear says whether a member could have a row now, and has it scouted if that is all that is missing.
+// clear says whether a member could have a row now, and has it inspected if that is all that is missing.
 func (a *advance) clear(t *txn, r *row) bool {
 	joins := t.Want == Commit && r.batch != nil // a new ticket would keep a holder waiting for a further batch, and so on
 	if a.keptFrom(t, r) || t.followsHolder(r) && !joins || r.isCareful() {
 		return false
 	}
-	return t.Want == Commit && t.ticket == nil && r.contested() && r.state != scouting || a.isFree(r)
+	return t.Want == Commit && t.ticket == nil && r.contested() && r.state != inspecting || a.isFree(r)
 }
 
-// isFree says whether no foreigner is known to hold a row. If that is in doubt, it has the row scouted.
+// isFree says whether no foreigner is known to hold a row. If that is in doubt, it has the row inspected.
 func (a *advance) isFree(r *row) bool {
-	if len(r.batches) == 0 && r.batch == nil && !r.hasGuest() && (r.state == unsure || r.state == foreign && a.now.Sub(r.seen) >= rescoutEvery) {
+	if len(r.batches) == 0 && r.batch == nil && !r.hasGuest() && (r.state == unsure || r.state == foreign && a.now.Sub(r.seen) >= reinspectEvery) {
 		r.beginLook(a.now)
-		a.scouts = append(a.scouts, r.name)
+		a.inspections = append(a.inspections, r.name)
 	}
 	return r.state == free
 }

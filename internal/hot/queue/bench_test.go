@@ -74,7 +74,7 @@ func (c *crowd) advance() {
 	actions, _ := c.Advance(c.now)
 	for _, action := range actions {
 		switch a := action.(type) {
-		case Scout:
+		case Inspection:
 			for _, row := range a.Rows {
 				c.Seen(c.now, row, Sighting{Version: 1})
 			}

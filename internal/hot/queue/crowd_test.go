@@ -67,15 +67,15 @@ func grantedWithin(q *Queue, limit time.Duration, meanwhile func(now time.Time, 
 
 func TestAHolderOfTwoRowsGetsToTheStoresDeadlockDetector(t *testing.T) {
 	t.Parallel()
-	t.Run("while scouts wait in turn behind table locks", func(t *testing.T) {
+	t.Run("while inspections wait in turn behind table locks", func(t *testing.T) {
 		q, ticks, fails := New(), 0, map[string]time.Time{}
 		assert.True(t, grantedWithin(q, time.Second, func(now time.Time, actions []Action) {
 			if ticks++; ticks == 1 || ticks == 25 {
 				q.Ask(now, ID(ticks), Request{Want: Commit, Rows: []string{map[int]string{1: "a", 25: "b"}[ticks]}})
 			}
 			for _, action := range actions {
-				if scout, ok := action.(Scout); ok {
-					fails[scout.Rows[0]] = now.Add(50 * time.Millisecond)
+				if inspection, ok := action.(Inspection); ok {
+					fails[inspection.Rows[0]] = now.Add(50 * time.Millisecond)
 				}
 			}
 			for row, at := range fails {

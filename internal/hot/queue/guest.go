@@ -142,7 +142,7 @@ func (a *advance) host(t *txn) bool {
 			return false
 		}
 		awaited := t.visits == nil && len(r.batches) > 0 && r.batches[0].ready && !a.sharesGap(t, r.batches[0])
-		between, crowded = between && !r.isTurned() && r.state != scouting && !awaited, crowded || len(r.holders) > 0
+		between, crowded = between && !r.isTurned() && r.state != inspecting && !awaited, crowded || len(r.holders) > 0
 	}
 	if between && !crowded {
 		a.grant(t)

@@ -73,7 +73,7 @@ func (a *advance) keepPlace(t *txn, at func(*row) bool) {
 func (a *advance) stalled(t *txn) bool {
 	// A look that finds a row held again is no such change.
 	moves := func(r *row) bool {
-		return a.now.Sub(r.seen) < holderPatience && r.state != foreign && (r.state != scouting || !r.occupied)
+		return a.now.Sub(r.seen) < holderPatience && r.state != foreign && (r.state != inspecting || !r.occupied)
 	}
 	return a.now.Sub(t.since) > holderPatience && !slices.ContainsFunc(t.rows, (*row).isTurned) && (a.isKeptOut(t) || !slices.ContainsFunc(t.rows, moves))
 }
@@ -94,7 +94,7 @@ func (a *advance) mayHold(t *txn, r *row) bool {
 	}
 	k := t.ticket
 	switch {
-	case len(r.holders) > 0 && !r.takesSecond(t, a.now) && !r.takesFurther(t), len(r.batches) > 0, r.batch != nil, r.state == scouting:
+	case len(r.holders) > 0 && !r.takesSecond(t, a.now) && !r.takesFurther(t), len(r.batches) > 0, r.batch != nil, r.state == inspecting:
 		return false
 	case t.held == nil && !t.Further && (t.followsHolder(r) || r.readyAhead && k == nil):
 		return false

@@ -19,7 +19,7 @@ func (p *tempo) note(now time.Time, lead time.Duration) {
 	p.lead, p.noted = p.recent(now)+(lead-p.recent(now))/8, now
 }
 
-// raise takes the time of a Scout, which does less than a batch, but comes before a sale's first.
+// raise takes the time of an Inspection, which does less than a batch, but comes before a sale's first.
 func (p *tempo) raise(now time.Time, took time.Duration) {
 	if took > p.recent(now) && now.After(p.noted) { // once for all its rows
 		p.note(now, took)

@@ -48,10 +48,10 @@ const (
 	crowdAt         = 48 // holders of one kind that wait
 	nearAt          = 4  // holders that wait ahead
 
-	rescoutEvery = 5 * time.Millisecond
-	freshFor     = 25 * time.Millisecond // is the news that a row is free, for a client with a lock_timeout
-	keptFor      = time.Second           // is what is known of a row that nobody wants, and a claim that has ended
-	contestedAt  = 3                     // foreigners in a row, after which batches lock first and draw afterwards
+	reinspectEvery = 5 * time.Millisecond
+	freshFor       = 25 * time.Millisecond // is the news that a row is free, for a client with a lock_timeout
+	keptFor        = time.Second           // is what is known of a row that nobody wants, and a claim that has ended
+	contestedAt    = 3                     // foreigners in a row, after which batches lock first and draw afterwards
 
 	maxDepth  = 4 // undecided batches of one lane
 	slowDepth = 2
@@ -79,8 +79,8 @@ const (
 	Approach      // an answer once few holders are ahead of it. It keeps its place for a Hold.
 	Roam          // that some tables have no tickets, until End
 	Draw          // a ticket's turn at some sequences, until Drawn
-	Stake         // that an Outwait waits for it at the rows, until End
-	Outwait       // an answer once the earlier stakes in the rows have ended
+	Interest      // that an Outwait waits for it at the rows, until End
+	Outwait       // an answer once the earlier interests in the rows have ended
 )
 
 // Request is an event from a transaction.
@@ -149,7 +149,7 @@ const (
 	Withdrawn         // by End
 )
 
-// Action is something for the queue's owner to do. It is one of Answer, Scout, Start and Turn.
+// Action is something for the queue's owner to do. It is one of Answer, Inspection, Start and Turn.
 type Action any
 
 // Answer ends a request. A Commit that gets into a batch has its answer from there.
@@ -162,14 +162,14 @@ type Answer struct {
 	Versions []uint32 // of Hold with a ticket: by row, the version that the store must still show
 	Lockers  []uint32 // of a Hold that is served as a guest's: by row, the last whose lock was no stranger's
 	Awaited  []string // of a Roam: the rows whose tickets it has not waited out
-	Traces   []Trace  // of a Roam with Pin: as in Scout, for those rows, whose locks are to be reported to Seen
+	Traces   []Trace  // of a Roam with Pin: as in Inspection, for those rows, whose locks are to be reported to Seen
 	// Quiet, of Hold, says that no member has come lately. The holder may then lock further rows while it asks for them.
 	// It must still have them granted before it commits.
 	Quiet bool
 }
 
-// Scout asks for a look at rows, to be reported to Seen.
-type Scout struct {
+// Inspection asks for a look at rows, to be reported to Seen.
+type Inspection struct {
 	Rows    []string
 	Traces  []Trace // the last of each
 	Patient bool    // all who wait for it are
@@ -181,28 +181,28 @@ const troubled = -1
 type txn struct {
 	id ID
 	Request
-	since     time.Time // of its request
-	rows      []*row    // of its request
-	renewed   time.Time
-	prepared  time.Time // when it first asked to commit
-	held      []*row
-	heldSince time.Time
-	sole      bool
-	shown     bool     // it has been sole, so its client may know values that it has yet to lock
-	roams     []string // tables, since heldSince
-	pinned    []string // rows of those
-	staked    bool
-	behind    *txn // whose stake it was last found to wait for
-	claims    []string
-	waited    bool          // for a claim
-	near      bool          // its Approach has been answered
-	before    traffic       // of its first row, when it began
-	began     time.Time     // to wait for its rows, perhaps with an Approach
-	spent     time.Duration // before that
-	grants    uint64        // as in Queue, at that time
-	crowded   bool          // a crowd of its kind has been waiting since
-	excused   bool          // it has waited for one slow client, which is no overload
-	keptOut   time.Time     // when one client was last found to keep a row of its for long
+	since      time.Time // of its request
+	rows       []*row    // of its request
+	renewed    time.Time
+	prepared   time.Time // when it first asked to commit
+	held       []*row
+	heldSince  time.Time
+	sole       bool
+	shown      bool     // it has been sole, so its client may know values that it has yet to lock
+	roams      []string // tables, since heldSince
+	pinned     []string // rows of those
+	interested bool
+	behind     *txn // whose interest it was last found to wait for
+	claims     []string
+	waited     bool          // for a claim
+	near       bool          // its Approach has been answered
+	before     traffic       // of its first row, when it began
+	began      time.Time     // to wait for its rows, perhaps with an Approach
+	spent      time.Duration // before that
+	grants     uint64        // as in Queue, at that time
+	crowded    bool          // a crowd of its kind has been waiting since
+	excused    bool          // it has waited for one slow client, which is no overload
+	keptOut    time.Time     // when one client was last found to keep a row of its for long
 
 	guest
 	ticket   *ticket

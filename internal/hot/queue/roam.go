@@ -6,7 +6,7 @@ import (
 )
 
 // A statement that names no row by a key may lock any of its table's, and would pass their tickets. So it roams the table:
-// it starts once the tickets there are done, and no further ones are issued until it has its locks, which scouts then see.
+// it starts once the tickets there are done, and no further ones are issued until it has its locks, which inspections then see.
 // Roamers and tickets take turns, each time with all who wait by then. Holders and other members go on meanwhile.
 
 // roaming is what one Advance knows of a table.
@@ -87,7 +87,7 @@ func (a *advance) ticketedRows(t *txn, counts func(*txn) bool) (names []string) 
 // isInUse says whether the queue may be locking a row, whose traces must reach it in their order.
 func (q *Queue) isInUse(name string) bool {
 	r := q.rows[name]
-	return len(r.batches)+len(r.holders) > 0 || r.batch != nil || r.state == scouting
+	return len(r.batches)+len(r.holders) > 0 || r.batch != nil || r.state == inspecting
 }
 
 // Pins says whether the rows that were pinned for a roamer are to stay so.

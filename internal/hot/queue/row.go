@@ -10,23 +10,23 @@ import (
 type rowState int
 
 const (
-	unsure   rowState = iota
-	scouting          // a Scout is under way
+	unsure     rowState = iota
+	inspecting          // an Inspection is under way
 	free
 	foreign // someone who has not asked the queue holds it
 )
 
 type row struct {
-	name     string
-	table    string
-	state    rowState
-	doubted  bool      // someone may have locked it since the last Scout was sent
-	scouted  time.Time // when that was
-	occupied bool      // a foreigner held it when it was last seen
-	unseen   time.Time // since when all looks have failed
-	seen     time.Time // when state last changed, or it last changed hands
+	name      string
+	table     string
+	state     rowState
+	doubted   bool      // someone may have locked it since the last Inspection was sent
+	inspected time.Time // when that was
+	occupied  bool      // a foreigner held it when it was last seen
+	unseen    time.Time // since when all looks have failed
+	seen      time.Time // when state last changed, or it last changed hands
 
-	looked    time.Time // when the last look began that has found it free, a scout's or a batch's
+	looked    time.Time // when the last look began that has found it free, an inspector's or a batch's
 	unwatched time.Time // a foreigner may have had it until then, so a ticket needs a later look
 
 	version uint32 // its xmin when it was last seen
@@ -69,7 +69,7 @@ func (q *Queue) row(name string) *row {
 	return q.rows[name]
 }
 
-// Sighting is what a Scout has found of one row.
+// Sighting is what an Inspection has found of one row.
 type Sighting struct {
 	Version uint32    // 0 if the row does not exist
 	Settled time.Time // by when that version is known to have been committed
@@ -78,26 +78,26 @@ type Sighting struct {
 	Ended   time.Time // by when any outsider's lock had
 }
 
-// Seen answers a Scout.
+// Seen answers an Inspection.
 func (q *Queue) Seen(now time.Time, name string, s Sighting) {
 	r := q.rows[name]
-	if r == nil || r.state != scouting {
+	if r == nil || r.state != inspecting {
 		return
 	}
-	q.tempo.raise(now, now.Sub(r.scouted))
+	q.tempo.raise(now, now.Sub(r.inspected))
 	r.known = r.known && !r.looked.Before(r.unwatched) // a roamer's version is no surprise
 	r.follow(s.Trace, s.Version, s.Ended)
 	r.observe(s.Version, s.Settled)
 	if r.foundFree(now); s.Held {
 		r.foundHeld(now)
 	} else {
-		r.looked = r.scouted
+		r.looked = r.inspected
 	}
 }
 
-// Unseen reports a Scout that has failed.
+// Unseen reports an Inspection that has failed.
 func (q *Queue) Unseen(now time.Time, name string) {
-	if r := q.rows[name]; r != nil && r.state == scouting {
+	if r := q.rows[name]; r != nil && r.state == inspecting {
 		since := cmp.Or(r.unseen, now)
 		r.foundHeld(now)
 		r.unseen = since
@@ -152,14 +152,14 @@ func (r *row) heldLong(t *txn, now time.Time) bool {
 // heldSince leaves out the time that the first holder has waited in the store.
 func (r *row) heldSince() time.Time { return later(r.taken, r.relayed) }
 
-// doubt has the row scouted anew. What is found by a look that is already under way may be from before.
+// doubt has the row inspected anew. What is found by a look that is already under way may be from before.
 func (r *row) doubt() {
-	if r.doubted = true; r.state != scouting {
+	if r.doubted = true; r.state != inspecting {
 		r.state = unsure
 	}
 }
 
-func (r *row) beginLook(now time.Time) { r.state, r.doubted, r.scouted = scouting, false, now }
+func (r *row) beginLook(now time.Time) { r.state, r.doubted, r.inspected = inspecting, false, now }
 
 func (r *row) foundHeld(now time.Time) {
 	r.state, r.seen, r.occupied, r.unseen = foreign, now, true, time.Time{}
@@ -224,7 +224,7 @@ func (q *Queue) forget(matches func(*row) bool) {
 		}
 	}
 	for name, r := range q.rows {
-		if !wanted[r] && matches(r) && len(r.holders)+len(r.tickets)+len(r.batches) == 0 && r.state != scouting {
+		if !wanted[r] && matches(r) && len(r.holders)+len(r.tickets)+len(r.batches) == 0 && r.state != inspecting {
 			delete(q.rows, name)
 		}
 	}

@@ -15,14 +15,14 @@ func TestARowIsLookedAtAnewOnceItsTableHasBeenAway(t *testing.T) {
 		require.Len(t, actions, 1)
 		return actions[0]
 	}
-	require.IsType(t, Scout{}, order(1))
+	require.IsType(t, Inspection{}, order(1))
 	q.Seen(now, "row", Sighting{Version: 7})
 	start, started := order(2).(Start)
 	require.True(t, started)
 	q.Done(now, start.Batch, Outcome{Decided: true})
 
 	q.Departed("")
-	require.IsType(t, Scout{}, order(3))
+	require.IsType(t, Inspection{}, order(3))
 }
 
 func TestABatchGivesWayToAGuestThatWaitsForIt(t *testing.T) {
@@ -33,7 +33,7 @@ func TestABatchGivesWayToAGuestThatWaitsForIt(t *testing.T) {
 		return actions[0]
 	}
 	q.Ask(now, 1, Request{Want: Commit, Rows: rows})
-	require.IsType(t, Scout{}, next())
+	require.IsType(t, Inspection{}, next())
 	for _, row := range rows {
 		q.Seen(now, row, Sighting{Version: 7})
 	}

@@ -61,8 +61,8 @@ func (s *sim) advance() {
 		switch a := action.(type) {
 		case Answer:
 			s.answer(a)
-		case Scout:
-			s.spawn(func(scout *actor) { s.scout(scout, a.Rows) })
+		case Inspection:
+			s.spawn(func(inspector *actor) { s.inspect(inspector, a.Rows) })
 		case Start:
 			s.start(a.Batch)
 		case Turn:
@@ -99,7 +99,7 @@ func (s *sim) answer(a Answer) {
 	s.after(s.hop(), c.client.resume)
 }
 
-func (s *sim) scout(a *actor, rows []string) {
+func (s *sim) inspect(a *actor, rows []string) {
 	a.sleep(s.hop())
 	var seen []Sighting
 	for _, name := range rows {

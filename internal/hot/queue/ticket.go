@@ -131,7 +131,7 @@ func (a *advance) hasCalmed(r *row) bool {
 		r.strikes = 0
 		return true
 	}
-	if r.state == free && len(r.batches) == 0 && a.now.Sub(r.seen) >= rescoutEvery {
+	if r.state == free && len(r.batches) == 0 && a.now.Sub(r.seen) >= reinspectEvery {
 		r.state = unsure
 	}
 	a.isFree(r)

@@ -142,10 +142,10 @@ func (s *story) perform(action queue.Action) {
 		} else {
 			s.say("%s: %s, at versions %v", s.names[a.ID], verdicts[a.Verdict], a.Versions)
 		}
-	case queue.Scout:
+	case queue.Inspection:
 		for _, name := range a.Rows {
 			if s.store[name].Held {
-				s.say("a scout finds %s held", name)
+				s.say("an inspector finds %s held", name)
 			}
 			s.Seen(s.now, name, s.store[name])
 		}

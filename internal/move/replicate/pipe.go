@@ -14,13 +14,13 @@ import (
 
 const pipeBytes = 60 << 10
 
-type cargo struct{ rows, bytes int64 }
+type copySize struct{ rows, bytes int64 }
 
 // pipe sends one message to each store, and feeds each COPY in the target's from the matching one in the source's. It
 // waits for no reply in between, so many tables cost one round trip. If the source fails, so does the target, which
 // drops whatever follows an error. It returns what each COPY has carried.
-func (s *session) pipe(source *pgx.Conn, out string, target *pgx.Conn, in string) (copies []cargo, err error) {
-	var next cargo
+func (s *session) pipe(source *pgx.Conn, out string, target *pgx.Conn, in string) (copies []copySize, err error) {
+	var next copySize
 	from, to := &sender{conn: source.PgConn().Conn()}, &sender{conn: target.PgConn().Conn()}
 	defer context.AfterFunc(s.ctx, func() { _, _ = from.conn.Close(), to.conn.Close() })()
 	var applying errgroup.Group
@@ -39,7 +39,7 @@ func (s *session) pipe(source *pgx.Conn, out string, target *pgx.Conn, in string
 		case *pgproto3.CommandComplete:
 			if tag := string(m.CommandTag); strings.HasPrefix(tag, "COPY") {
 				next.rows = pgconn.NewCommandTag(tag).RowsAffected()
-				copies, next = append(copies, next), cargo{}
+				copies, next = append(copies, next), copySize{}
 			}
 		}
 	})

@@ -56,11 +56,11 @@ func (d *Deferral) branchOut(r *state.Request) (shape.Obstacle, error) {
 		return item.isUpdate() && refers(r, item, func(*catalog.ForeignKey) bool { return true })
 	}):
 		return errRefers, nil // its key's lock would hold up the row's holders
-	case (len(r.Sequences) > 0 || d.use.errand.Errand != nil) && d.mayUpdateAfter(r):
+	case (len(r.Sequences) > 0 || d.use.containedWrite.ContainedWrite != nil) && d.mayUpdateAfter(r):
 		return errBetween, nil // a further row may have had later ids by then
 	}
 	draws := namesOf(slices.DeleteFunc(slices.Clone(r.Sequences), func(sequence *catalog.Relation) bool { return sequence.Cached }))
-	if e := d.use.errand; e.Errand != nil {
+	if e := d.use.containedWrite; e.ContainedWrite != nil {
 		draws = append(draws, "\x00rows of "+e.Table.Qualified)
 	}
 	if draws != nil {
@@ -102,7 +102,7 @@ func (d *Deferral) learnsNothing(r *state.Request) bool {
 	switch {
 	case r.LastValue || r.State.SetsSequences || r.State.Handles || takesParents(r.Plan, d.hasPendingChild):
 		return false
-	case d.mayRunErrand():
+	case d.mayRunContainedWrite():
 		return true
 	case r.Kind == analyze.Insert:
 		return len(r.Reads)+len(r.Locks)+len(r.Changes) == 0
@@ -155,7 +155,7 @@ func (d *Deferral) awaitDraw(at *store.Store, sequences []string) error {
 	if sequences == nil {
 		return nil
 	}
-	if d.relationNamed(sequences[0]) != nil { // and not only an errand's rows
+	if d.relationNamed(sequences[0]) != nil { // and not only a self-contained write's rows
 		d.ticket.branchIn(at)
 	}
 	p := d.Tx.Participant(at)

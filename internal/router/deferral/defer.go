@@ -27,18 +27,18 @@ const (
 type hotUse struct {
 	*template
 	caching
-	errand   errand
-	query    wire.Query // with parameters in place of its literals
-	rows     []string   // that its key picks, if its parameters tell
-	exact    bool       // those are the names that the queue knows
-	rivals   int        // the router's other transactions on them
-	obstacle shape.Obstacle
-	awaited  bool // its client waits for its rows before it sends the rest of its transaction
-	recalls  bool // it only asks for ids that its session has drawn
-	peeks    []peek
-	shows    []string // the sequences whose values its rehearsal draws for the client
-	kept     bool     // those would survive a failover
-	queued   bool     // it has asked the queue for them
+	containedWrite containedWrite
+	query          wire.Query // with parameters in place of its literals
+	rows           []string   // that its key picks, if its parameters tell
+	exact          bool       // those are the names that the queue knows
+	rivals         int        // the router's other transactions on them
+	obstacle       shape.Obstacle
+	awaited        bool // its client waits for its rows before it sends the rest of its transaction
+	recalls        bool // it only asks for ids that its session has drawn
+	peeks          []peek
+	shows          []string // the sequences whose values its rehearsal draws for the client
+	kept           bool     // those would survive a failover
+	queued         bool     // it has asked the queue for them
 
 }
 

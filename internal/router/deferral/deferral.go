@@ -6,10 +6,10 @@
 //	made_ids.go lets those make the ids that no ticket can bring
 //	firing.go   leaves their triggers to the batch
 //	ticket.go   keeps the ids that the client is given after a deferred update in the order of the row's queue
-//	stake.go    has those who could take the last of a row wait for the open orders
+//	interest.go has those who could take the last of a row wait for the open orders
 //	claims.go   keeps the unique keys that it has taken when it gives its rows back
 //	branch.go   lets a statement that cannot be deferred run while the update stays so
-//	errand.go   lets an upsert or a delete do so too
+//	contained.go lets an upsert or a delete do so too
 //	reads.go    lets a query do that, and has its answer confirmed
 //	savepoints.go keeps statements deferred across those
 //	undefer.go  runs deferred statements after all, ahead of any other that needs their rows
@@ -85,7 +85,7 @@ type postponed struct {
 
 	counted   []string // rows on which the router's Heat counts it
 	scarce    []string // see shouldYield
-	stakes    []func() // end them
+	interests []func() // end them
 	study     study
 	announced []string // tables
 	bare      []bareLock
@@ -238,7 +238,7 @@ func (d *Deferral) End(committed bool) {
 	if d.resume != nil {
 		d.resume()
 	}
-	d.endStakes()
+	d.endInterests()
 	for _, row := range d.scarce {
 		d.hot.scarce.Delete(row)
 	}

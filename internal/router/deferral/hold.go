@@ -230,7 +230,7 @@ func (d *Deferral) EndTurn(r *state.Request, tag string, err error) error {
 		d.failClaims()
 		return d.unlessOutread(err)
 	}
-	d.endErrand(r, tag)
+	d.endContainedWrite(r, tag)
 	if d.noteLocks(r, tag); r.MayWrite && d.holds() && d.rivals > 0 { // it may have been the last
 		d.Tx.StartBarriersToCommit()
 	}

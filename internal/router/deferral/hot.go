@@ -30,29 +30,29 @@ type HotRows struct {
 	crowd     int // transactions at once that make a rush, in which a connection for each would be felt
 	pipelines int // of one lane at once, which spare a rehearsal the wait for a whole round trip before its own
 
-	heat      *hot.Heat
-	door      hot.Door
-	pause     *hot.Pause
-	writings  writings
-	foresight foresight
-	backlog   hot.Backlog
-	service   *batch.Service // a coordinator's queue, or a router's for when no coordinator answers
-	queue     *batch.Client
-	habits    *lru.Cache[string, *hot.Habit] // by a statement's shape, so that they outlast a catalog
-	tables    *lru.Cache[tableKey, *definition]
-	learning  sync.Mutex   // a new template
-	seated    atomic.Int64 // see Seated
-	library   *shape.Library
-	answers   *lru.Cache[statementKey, *sync.Map]
-	scarce    sync.Map // its keys are the rows that a session has stopped yielding on
-	lanes     sync.Map // laneKey -> *rehearsalLane
-	errands   *lru.Cache[errandKey, *shape.Errand]
+	heat            *hot.Heat
+	door            hot.Door
+	pause           *hot.Pause
+	writings        writings
+	foresight       foresight
+	backlog         hot.Backlog
+	service         *batch.Service // a coordinator's queue, or a router's for when no coordinator answers
+	queue           *batch.Client
+	habits          *lru.Cache[string, *hot.Habit] // by a statement's shape, so that they outlast a catalog
+	tables          *lru.Cache[tableKey, *definition]
+	learning        sync.Mutex   // a new template
+	seated          atomic.Int64 // see Seated
+	library         *shape.Library
+	answers         *lru.Cache[statementKey, *sync.Map]
+	scarce          sync.Map // its keys are the rows that a session has stopped yielding on
+	lanes           sync.Map // laneKey -> *rehearsalLane
+	containedWrites *lru.Cache[containedKey, *shape.ContainedWrite]
 }
 
 // NewHotRows returns a router's. Batches take their connections from pools.
 func NewHotRows(r *state.Shared, pools *pool.Pools, coordinators *rpc.Client) *HotRows {
 	h := &HotRows{Shared: r}
-	h.errands, _ = lru.New[errandKey, *shape.Errand](maxShapes)
+	h.containedWrites, _ = lru.New[containedKey, *shape.ContainedWrite](maxShapes)
 	h.habits, _ = lru.New[string, *hot.Habit](maxShapes)
 	h.tables, _ = lru.New[tableKey, *definition](maxShapes)
 	h.answers, _ = lru.New[statementKey, *sync.Map](maxShapes)

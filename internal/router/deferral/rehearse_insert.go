@@ -46,7 +46,7 @@ func (d *Deferral) rehearseInsert(r *state.Request, at *store.Store) (answer, er
 	d.peekAhead(in)
 	d.use.shows = d.shownSequences(in)
 	for claimed := false; ; claimed = true {
-		rows := d.echo(at, sc, ids)
+		rows := d.deriveRows(at, sc, ids)
 		if rows == nil {
 			p, obstacle, err := d.sendRehearsal(at, sc, q, len(in.Slots) > 0 && !hides || in.Cached != nil)
 			if obstacle != "" || err != nil {

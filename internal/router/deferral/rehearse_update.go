@@ -97,7 +97,7 @@ func (d *Deferral) rehearseUpdate(r *state.Request, at *store.Store) (answer, er
 		r.ShowsNoDraws = true
 		return answer{tag: HoleTag}, nil
 	}
-	d.stake(item)
+	d.declareInterest(item)
 	d.Tx.Revealed(nil)
 	return answer{tag: item.tag}, nil
 }
@@ -132,15 +132,15 @@ func (d *Deferral) foresee(r *state.Request, item *deferred) (answer, error) {
 		case !every(func(step shape.Step) bool { return step.Passes }):
 			return answer{doomed: true}, nil
 		case plenty && !sole && !outwaited && d.endangersLarger(r, item, rivals):
-			outwaited, err = true, d.outwaitStakes(item)
+			outwaited, err = true, d.outwaitInterests(item)
 		case plenty || sole:
 			return answer{}, nil
 		case u.rivals > 0 && !outwaited && d.shouldYield(item, start):
 			if !d.yieldToRivals(u, item, min(2*time.Millisecond+time.Since(start)/4, longestYield)) {
 				return answer{}, d.Tx.Interruption()
 			}
-		case !outwaited && d.mayOutwaitStakes(item):
-			outwaited, err = true, d.outwaitStakes(item)
+		case !outwaited && d.mayOutwaitInterests(item):
+			outwaited, err = true, d.outwaitInterests(item)
 		case item.hole:
 			return answer{}, nil
 		case r.Time.Keyword && item.at.Index == 0 && (len(d.held) == 0 || d.sole):

@@ -17,7 +17,7 @@ import (
 )
 
 // All who want a hot row wait for each of its holder's round trips. So a holder's insert that cannot fail is answered
-// from an echo, and rides in the pipeline that prepares or commits its store.
+// from derived rows, and rides in the pipeline that prepares or commits its store.
 //
 // It cannot fail if each parent is a row that the transaction has inserted or locked, and each unique key includes
 // a parent of the first kind, which nobody else can see.
@@ -90,7 +90,7 @@ func (d *Deferral) tryRiding(r *state.Request) (answer, error) {
 		return answer{}, err
 	}
 	sc, obstacle := d.scriptOfWrite(d.use.template, at)
-	if obstacle != "" || sc.echoes.Echo == nil {
+	if obstacle != "" || sc.models.Derivation == nil {
 		return answer{obstacle: errHolds}, nil
 	}
 	in := sc.insertion
@@ -123,14 +123,14 @@ func (d *Deferral) foretell(at *store.Store, sc *script, rehearsal wire.Query) (
 	if err != nil {
 		return nil, err
 	}
-	if m := sc.echoes.model(key); m != nil {
-		item := d.riderOf(at, sc, sc.echoes.Rows(m.rows, &m.query, &d.use.query, d.clock.Time(), nil))
+	if m := sc.models.model(key); m != nil {
+		item := d.riderOf(at, sc, sc.models.Rows(m.rows, &m.query, &d.use.query, d.clock.Time(), nil))
 		if item == nil {
 			return nil, nil
 		}
 		if d.mayUse(m) {
 			d.noteSeen(m.seen, false)
-			echoesTotal.Inc()
+			derivedTotal.Inc()
 			return item, nil
 		}
 	}
@@ -140,7 +140,7 @@ func (d *Deferral) foretell(at *store.Store, sc *script, rehearsal wire.Query) (
 		return nil, err
 	}
 	rows := sc.insertion.Read(p.results[0])
-	sc.echoes.keep(key, &d.use.query, rows, p.seen, began)
+	sc.models.keep(key, &d.use.query, rows, p.seen, began)
 	return d.riderOf(at, sc, rows), nil
 }
 

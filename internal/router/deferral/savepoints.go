@@ -163,7 +163,7 @@ func (d *Deferral) RollBackDeferred(savepoint int) {
 	d.footing.lost = d.footing.lost || d.footing.locked != nil || d.footing.stored != nil
 	if d.bareAgain(savepoint); !d.ordered() {
 		d.reads = nil
-		d.endStakes()
+		d.endInterests()
 	}
 	if !d.Any() || !d.ordered() && (wasOrdered || d.ticket.taken || d.held != nil) {
 		d.giveBack()

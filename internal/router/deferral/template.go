@@ -60,7 +60,7 @@ type script struct {
 	obstacle  shape.Obstacle
 	spec      *batch.Interned
 	insertion *shape.Insertion
-	echoes    echoes
+	models    models
 	joint     *shape.Joint // of its insertion or its probe
 	probe     *shape.Probe
 	amendment *shape.Amendment
@@ -252,7 +252,7 @@ func (h *HotRows) scriptWrite(sc *script, t *template, at *store.Store, source s
 	}
 	if t.Kind == shape.Insert {
 		if sc.insertion, err = t.RehearseInsert(table, sc.paramOIDs, source); err == nil {
-			sc.spec, sc.echoes.Echo = batch.Intern(sc.insertion.Spec), t.Echo(sc.insertion, sc.paramOIDs)
+			sc.spec, sc.models.Derivation = batch.Intern(sc.insertion.Spec), t.Derivation(sc.insertion, sc.paramOIDs)
 			sc.joint = sc.insertion.Joint(t.Table)
 		}
 		return err

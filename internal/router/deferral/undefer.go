@@ -22,7 +22,7 @@ const errClock shape.Obstacle = "it or a later statement reads the clock, whose 
 
 // MakeWay comes before a statement that runs, and runs the deferred ones unless it can tell nothing of them.
 func (d *Deferral) MakeWay(r *state.Request) error {
-	if d.studyErrand(r); !d.Any() || r.Kind == analyze.Commit {
+	if d.studyContainedWrite(r); !d.Any() || r.Kind == analyze.Commit {
 		return nil
 	}
 	reason, err := d.needsTheRows(r), error(nil)
@@ -149,7 +149,7 @@ func (d *Deferral) runDeferredInserts(pick func(*deferred) bool) error {
 
 // runAllDeferred makes the transaction an ordinary one. It locks its hot rows as late as it can.
 func (d *Deferral) runAllDeferred() error {
-	defer d.endStakes()
+	defer d.endInterests()
 	err := d.lockAndRun()
 	if err == nil {
 		err = d.doom(d.confirmReads())

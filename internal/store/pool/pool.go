@@ -189,12 +189,12 @@ func (ps *Pools) Get(ctx context.Context, s *store.Store, login auth.Login, sett
 // GetFor is Get for work on one group's tables, which waits in a line of its own.
 func (ps *Pools) GetFor(ctx context.Context, s *store.Store, login auth.Login, settings *Settings, claim Claim, group int) (*Conn, error) {
 	p := ps.pool(key{store: s, user: login.User, id: login.ID})
-	return ps.lend(ctx, party{p, group}, s, settings, claim, func() (*Conn, error) {
+	return ps.lend(ctx, claimant{p, group}, s, settings, claim, func() (*Conn, error) {
 		return ps.connection(ctx, p, s, login, settings, claim)
 	})
 }
 
-func (by party) await(ctx context.Context, s *store.Store, claim Claim) (*line, error) {
+func (by claimant) await(ctx context.Context, s *store.Store, claim Claim) (*line, error) {
 	slot, err := by.role.budget.slots[claim].take(ctx, by)
 	if errors.Is(err, errBusy) {
 		return nil, sqlstate.Errorf(sqlstate.Retry, "store %s is overloaded: all of this router's connections to it are busy", s.Name)
@@ -202,7 +202,7 @@ func (by party) await(ctx context.Context, s *store.Store, claim Claim) (*line, 
 	return slot, err
 }
 
-func (ps *Pools) lend(ctx context.Context, to party, s *store.Store, settings *Settings, claim Claim, find func() (*Conn, error)) (*Conn, error) {
+func (ps *Pools) lend(ctx context.Context, to claimant, s *store.Store, settings *Settings, claim Claim, find func() (*Conn, error)) (*Conn, error) {
 	if g := s.Last(); g != nil {
 		to.role.budget.follow(g, ps.routers)
 	}

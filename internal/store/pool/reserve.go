@@ -61,7 +61,7 @@ func (c *Conn) Employ(ctx context.Context, claim Claim, group int) error {
 	if c.slot == nil || c.slot.of != c.home.budget.slots[Holding] {
 		return nil
 	}
-	slot, err := party{c.home, group}.await(ctx, c.Primary.Store, claim)
+	slot, err := claimant{c.home, group}.await(ctx, c.Primary.Store, claim)
 	if err == nil {
 		c.slot.give()
 		c.slot = slot

@@ -34,21 +34,21 @@ type slots struct {
 	total  int // for all roles; 0 for no limit
 	taken  int
 	byRole map[*pool]int
-	lines  map[party]*line
+	lines  map[claimant]*line
 	queues []*line // those with waiters
 }
 
 // allClaims lets a claim go over its total while all together have lent less than this much.
 type allClaims struct{ taken, ample atomic.Int64 }
 
-type party struct {
+type claimant struct {
 	role  *pool
 	group int
 }
 
-// line has one party's waiters, in order.
+// line has one claimant's waiters, in order.
 type line struct {
-	party
+	claimant
 	of       *slots
 	taken    int
 	waiting  []*place
@@ -65,7 +65,7 @@ type place struct {
 }
 
 func newSlots(perRole int, sheds bool) *slots {
-	return &slots{perRole: perRole, sheds: sheds, all: &allClaims{}, byRole: map[*pool]int{}, lines: map[party]*line{}}
+	return &slots{perRole: perRole, sheds: sheds, all: &allClaims{}, byRole: map[*pool]int{}, lines: map[claimant]*line{}}
 }
 
 // limit sets the total. A role by itself always has all of its own.
@@ -89,11 +89,11 @@ func (s *slots) hasRoom(role *pool) bool {
 	return n <= s.perRole/16 || n < s.perRole && (s.total == 0 || s.taken < s.total || s.all.taken.Load() < s.all.ample.Load())
 }
 
-func (s *slots) take(ctx context.Context, by party) (*line, error) {
+func (s *slots) take(ctx context.Context, by claimant) (*line, error) {
 	s.mu.Lock()
 	l := s.lines[by]
 	if l == nil {
-		l = &line{party: by, of: s}
+		l = &line{claimant: by, of: s}
 		s.lines[by] = l
 	}
 	if s.serve(); s.hasRoom(by.role) {

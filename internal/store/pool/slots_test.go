@@ -17,7 +17,7 @@ type tally struct {
 }
 
 // offer has a transaction arrive at a steady pace, and hold its slot for as long as work takes.
-func offer(t *testing.T, s *slots, by party, perSecond int, lasting time.Duration, work func()) (got tally) {
+func offer(t *testing.T, s *slots, by claimant, perSecond int, lasting time.Duration, work func()) (got tally) {
 	var mu sync.Mutex
 	var all sync.WaitGroup
 	for end := time.Now().Add(lasting); time.Now().Before(end); time.Sleep(time.Second / time.Duration(perSecond)) {
@@ -47,21 +47,21 @@ func brief() { time.Sleep(10 * time.Millisecond) }
 func TestOverloadIsShedWithinASecondAndSparesOtherGroups(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		s, role, bystander := newSlots(10, true), &pool{}, make(chan tally)
-		go func() { bystander <- offer(t, s, party{role, 2}, 50, 10*time.Second, brief) }()
-		crowd := offer(t, s, party{role, 1}, 3000, 10*time.Second, brief)
+		go func() { bystander <- offer(t, s, claimant{role, 2}, 50, 10*time.Second, brief) }()
+		crowd := offer(t, s, claimant{role, 1}, 3000, 10*time.Second, brief)
 		assert.Less(t, crowd.longest, time.Second)
 		assert.Greater(t, crowd.served, 9000)
 		other := <-bystander
 		assert.Zero(t, other.refused)
 		assert.LessOrEqual(t, other.longest, 10*time.Millisecond)
-		assert.Zero(t, offer(t, s, party{role, 1}, 900, time.Second, brief).refused)
+		assert.Zero(t, offer(t, s, claimant{role, 1}, 900, time.Second, brief).refused)
 	})
 }
 
 func TestBacklogOfAFailoverIsNotShed(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		back := time.Now().Add(1500 * time.Millisecond)
-		got := offer(t, newSlots(10, true), party{&pool{}, 1}, 500, 5*time.Second, func() { time.Sleep(time.Until(back)); brief() })
+		got := offer(t, newSlots(10, true), claimant{&pool{}, 1}, 500, 5*time.Second, func() { time.Sleep(time.Until(back)); brief() })
 		assert.Zero(t, got.refused)
 	})
 }
@@ -73,7 +73,7 @@ func TestRolesShareOneLimit(t *testing.T) {
 		var roles sync.WaitGroup
 		for range 4 {
 			roles.Go(func() {
-				got := offer(t, s, party{&pool{}, 0}, 1000, 2*time.Second, func() {
+				got := offer(t, s, claimant{&pool{}, 0}, 1000, 2*time.Second, func() {
 					brief()
 					s.mu.Lock()
 					defer s.mu.Unlock()

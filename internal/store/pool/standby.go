@@ -10,7 +10,7 @@ import (
 // GetStandby lends a connection to a standby, for one read.
 func (ps *Pools) GetStandby(ctx context.Context, sb *store.Standby, login auth.Login, settings *Settings) (*Conn, error) {
 	p := ps.pool(key{store: sb.Store, standby: sb.Addr, user: login.User, id: login.ID})
-	return ps.lend(ctx, party{role: p}, sb.Store, settings, Alone, func() (*Conn, error) {
+	return ps.lend(ctx, claimant{role: p}, sb.Store, settings, Alone, func() (*Conn, error) {
 		defaults := ps.defaultsOf(login, sb.Store.Last())
 		for {
 			c, err := p.get(ctx, false, func(c *Conn) int { return c.suits(settings, Starting) }, func() (*Conn, error) {

@@ -21,6 +21,6 @@ def case(failing: list[str], other: list[str], *then: str):
 
 compare(STOCK + "CREATE TABLE orders (id serial PRIMARY KEY, n int)", {
     "a ticket": case([SELL(1), "INSERT INTO orders (n) VALUES (1) RETURNING id"], [SELL(1), "INSERT INTO orders (n) VALUES (2) RETURNING id"]),
-    "a stake": case([SELL(1)], [SELL(999)]),
-    "a stake, after the rollback": case([SELL(1)], [SELL(999)], "ROLLBACK TO s"),
+    "an interest": case([SELL(1)], [SELL(999)]),
+    "an interest, after the rollback": case([SELL(1)], [SELL(999)], "ROLLBACK TO s"),
 }, defers=True)

@@ -17,10 +17,10 @@ import (
 	"cleave/internal/sql/txtime"
 )
 
-// Echo works out an insert's rows from the rehearsal of another execution, the model, without a store.
+// Derivation works out an insert's rows from the rehearsal of another execution, the model, without a store.
 //
 // It knows whole numbers, and checks that keep one between constants. All else must be as it was in the model.
-type Echo struct {
+type Derivation struct {
 	in     *Insertion
 	cells  []cell
 	fixed  []int      // the parameters that must equal the model's
@@ -35,8 +35,8 @@ type cell struct {
 	slot        int
 }
 
-// Echo returns nil if each execution of the insert needs a rehearsal of its own.
-func (s *Statement) Echo(in *Insertion, paramOIDs []uint32) *Echo {
+// Derivation returns nil if each execution of the insert needs a rehearsal of its own.
+func (s *Statement) Derivation(in *Insertion, paramOIDs []uint32) *Derivation {
 	t, w := in.Table, newWriter(s, in.Table, paramOIDs)
 	stamped, _ := w.findStamps(catalog.Insert, nil)
 	if slices.Contains(in.returned, -1) || in.Skips || !in.Timed || stamped != nil || in.Cached != nil ||
@@ -44,7 +44,7 @@ func (s *Statement) Echo(in *Insertion, paramOIDs []uint32) *Echo {
 		slices.ContainsFunc(in.Slots, func(slot Slot) bool { return !slot.Hidden && !slot.shown }) {
 		return nil
 	}
-	e := &Echo{in: in, bounds: slices.Repeat([][2]int64{{math.MinInt64, math.MaxInt64}}, len(t.Columns))}
+	d := &Derivation{in: in, bounds: slices.Repeat([][2]int64{{math.MinInt64, math.MaxInt64}}, len(t.Columns))}
 	tangled := make([]bool, len(t.Columns)) // in a check that only a store can evaluate
 	tangle := func(n *pg.Node, column func(name string) int) {
 		for _, ref := range analyze.Find[*pg.ColumnRef](n) {
@@ -55,7 +55,7 @@ func (s *Statement) Echo(in *Insertion, paramOIDs []uint32) *Echo {
 		}
 	}
 	read := func(check string, column func(name string) int) {
-		if n := w.parse(check); !e.narrow(n, column) {
+		if n := w.parse(check); !d.narrow(n, column) {
 			tangle(n, column)
 		}
 	}
@@ -81,36 +81,36 @@ func (s *Statement) Echo(in *Insertion, paramOIDs []uint32) *Echo {
 			switch c := t.Columns[i]; {
 			case slices.Contains(in.timed, [2]int{n, i}):
 			case slot >= 0:
-				e.cells = append(e.cells, cell{row: n, column: i, param: -1, slot: slot})
+				d.cells = append(d.cells, cell{row: n, column: i, param: -1, slot: slot})
 			case param < 0 || tangled[i] || !slices.Contains(integers, c.BaseOID):
-				e.fix(w, cmp.Or(value, w.parse(cmp.Or(c.Default, "NULL"))))
+				d.fix(w, cmp.Or(value, w.parse(cmp.Or(c.Default, "NULL"))))
 			case slices.Contains(integers, paramOIDs[param]):
-				e.cells = append(e.cells, cell{row: n, column: i, param: param, oid: paramOIDs[param]})
+				d.cells = append(d.cells, cell{row: n, column: i, param: param, oid: paramOIDs[param]})
 			case paramOIDs[param] == t.Relation.Columns[i].TypeOID: // a domain
-				e.cells = append(e.cells, cell{row: n, column: i, param: param, oid: c.BaseOID})
+				d.cells = append(d.cells, cell{row: n, column: i, param: param, oid: c.BaseOID})
 			default:
-				e.fix(w, value)
+				d.fix(w, value)
 			}
 		}
 	}
-	if w.err != nil || e.cells == nil {
+	if w.err != nil || d.cells == nil {
 		return nil
 	}
-	return e
+	return d
 }
 
 // mayFail is false of an expression that only compares.
 func mayFail(n *pg.Node) bool {
 	return len(analyze.Find[*pg.FuncCall](n)) > 0 ||
 		slices.ContainsFunc(analyze.Find[*pg.TypeCast](n), func(c *pg.TypeCast) bool { return c.GetArg().GetAConst() == nil }) ||
-		slices.ContainsFunc(analyze.Find[*pg.A_Expr](n), func(e *pg.A_Expr) bool {
-			_, name := analyze.SplitName(e.GetName())
+		slices.ContainsFunc(analyze.Find[*pg.A_Expr](n), func(d *pg.A_Expr) bool {
+			_, name := analyze.SplitName(d.GetName())
 			return !slices.Contains([]string{"=", "<>", "<", "<=", ">", ">="}, name)
 		})
 }
 
 // fix takes a value that is the model's if its parameters are.
-func (e *Echo) fix(w *writer, value *pg.Node) {
+func (d *Derivation) fix(w *writer, value *pg.Node) {
 	timed, _ := txtime.Replace(proto.CloneOf(value), "$1")
 	w.block(timed || len(analyze.Find[*pg.SQLValueFunction](value)) > 0, errUnknownCode)
 	for _, call := range analyze.Find[*pg.FuncCall](value) {
@@ -120,24 +120,24 @@ func (e *Echo) fix(w *writer, value *pg.Node) {
 		}
 	}
 	for _, ref := range analyze.Find[*pg.ParamRef](value) {
-		e.fixed = append(e.fixed, int(ref.GetNumber())-1)
+		d.fixed = append(d.fixed, int(ref.GetNumber())-1)
 	}
 }
 
 // narrow takes a check's bounds, and says whether they are all there is to it.
-func (e *Echo) narrow(check *pg.Node, column func(name string) int) bool {
+func (d *Derivation) narrow(check *pg.Node, column func(name string) int) bool {
 	if all := check.GetBoolExpr(); all.GetBoolop() == pg.BoolExprType_AND_EXPR {
-		return !slices.ContainsFunc(all.GetArgs(), func(term *pg.Node) bool { return !e.narrow(term, column) })
+		return !slices.ContainsFunc(all.GetArgs(), func(term *pg.Node) bool { return !d.narrow(term, column) })
 	}
 	comparison := check.GetAExpr()
 	_, name := analyze.SplitName(comparison.GetLexpr().GetColumnRef().GetFields())
 	schema, operator := analyze.SplitName(comparison.GetName())
 	limit := comparison.GetRexpr().GetAConst().GetIval()
 	if comparison.GetKind() != pg.A_Expr_Kind_AEXPR_OP || schema != "" || limit == nil || name == "" || column(name) < 0 ||
-		!slices.Contains(integers, e.in.Table.Columns[column(name)].BaseOID) {
+		!slices.Contains(integers, d.in.Table.Columns[column(name)].BaseOID) {
 		return false
 	}
-	n, b := int64(limit.GetIval()), &e.bounds[column(name)]
+	n, b := int64(limit.GetIval()), &d.bounds[column(name)]
 	switch operator {
 	case ">":
 		b[0] = max(b[0], n+1)
@@ -156,18 +156,18 @@ func (e *Echo) narrow(check *pg.Node, column func(name string) int) bool {
 // Rows returns an execution's rows, or nil if it needs a rehearsal. The model's rows must have passed.
 //
 // Nobody has looked for the rows' parents, nor for duplicates, so their Claims have no names.
-func (e *Echo) Rows(model []Row, modelQuery, q *wire.Query, now []byte, ids []int64) []Row {
-	if slices.ContainsFunc(e.fixed, func(i int) bool {
+func (d *Derivation) Rows(model []Row, modelQuery, q *wire.Query, now []byte, ids []int64) []Row {
+	if slices.ContainsFunc(d.fixed, func(i int) bool {
 		return q.ParamFormat(i) != modelQuery.ParamFormat(i) || !bytes.Equal(q.Params[i], modelQuery.Params[i]) || (q.Params[i] == nil) != (modelQuery.Params[i] == nil)
 	}) {
 		return nil
 	}
-	t, rows := e.in.Table, make([]Row, len(model))
+	t, rows := d.in.Table, make([]Row, len(model))
 	for n := range rows {
 		rows[n] = Row{Values: slices.Clone(model[n].Values), Allowed: true, Passes: true}
-		e.in.SetTime(n, rows[n].Values, now)
+		d.in.SetTime(n, rows[n].Values, now)
 	}
-	for _, c := range e.cells {
+	for _, c := range d.cells {
 		var text string
 		switch {
 		case c.param < 0 && ids == nil:
@@ -184,17 +184,17 @@ func (e *Echo) Rows(model []Row, modelQuery, q *wire.Query, now []byte, ids []in
 			}
 		}
 		value, fits := Binary(t.Columns[c.column].BaseOID, text)
-		if n, _ := strconv.ParseInt(text, 10, 64); !fits || n < e.bounds[c.column][0] || n > e.bounds[c.column][1] {
+		if n, _ := strconv.ParseInt(text, 10, 64); !fits || n < d.bounds[c.column][0] || n > d.bounds[c.column][1] {
 			return nil
 		}
 		rows[c.row].Values[c.column] = value
 	}
 	for n := range rows {
 		row := &rows[n]
-		if e.in.Returns > 0 && !e.answer(row, &model[n], modelQuery, q) {
+		if d.in.Returns > 0 && !d.answer(row, &model[n], modelQuery, q) {
 			return nil
 		}
-		for _, u := range e.in.uniques {
+		for _, u := range d.in.uniques {
 			index := t.Uniques[slices.IndexFunc(t.Uniques, func(other Unique) bool { return other.Name == u.name })]
 			if index.NullsEqual || !slices.ContainsFunc(u.columns, func(i int) bool { return row.Values[i] == nil }) {
 				row.Claims = append(row.Claims, Claim{Columns: u.columns})
@@ -202,7 +202,7 @@ func (e *Echo) Rows(model []Row, modelQuery, q *wire.Query, now []byte, ids []in
 		}
 		for i, key := range t.Relation.ForeignKeys {
 			if values := t.Texts(row.Values, key.ChildColumns); values != nil {
-				row.Parents = append(row.Parents, Parent{Reference: i, Values: values, Sought: e.in.local[i], Present: true})
+				row.Parents = append(row.Parents, Parent{Reference: i, Values: values, Sought: d.in.local[i], Present: true})
 			}
 		}
 	}
@@ -210,9 +210,9 @@ func (e *Echo) Rows(model []Row, modelQuery, q *wire.Query, now []byte, ids []in
 }
 
 // answer gives a row its RETURNING list, and says whether it could. Its ids must lie in the space that the model has found above its own.
-func (e *Echo) answer(row, model *Row, modelQuery, q *wire.Query) bool {
-	t := e.in.Table
-	for i, column := range e.in.spaced {
+func (d *Derivation) answer(row, model *Row, modelQuery, q *wire.Query) bool {
+	t := d.in.Table
+	for i, column := range d.in.spaced {
 		number := func(value []byte) int64 {
 			text, _ := Text(t.Columns[column].BaseOID, value)
 			n, _ := strconv.ParseInt(text, 10, 64)
@@ -222,7 +222,7 @@ func (e *Echo) answer(row, model *Row, modelQuery, q *wire.Query) bool {
 			return false
 		}
 	}
-	for i, column := range e.in.returned {
+	for i, column := range d.in.returned {
 		value := row.Values[column]
 		text, spelt := Text(t.Columns[column].BaseOID, value)
 		switch {

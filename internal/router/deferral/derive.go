@@ -23,14 +23,14 @@ import (
 // That rehearsal must have begun after this transaction did. It has then seen every change of a privilege, a table or a
 // sequence that is not concurrent with the transaction.
 
-var echoesTotal = promauto.NewCounter(prometheus.CounterOpts{
+var derivedTotal = promauto.NewCounter(prometheus.CounterOpts{
 	Name: "cleave_hot_echoes_total", Help: "Deferred statements that were answered from another transaction's rehearsal.",
 })
 
-// echoes are the models of one script.
-type echoes struct {
-	*shape.Echo
-	models sync.Map // modelKey -> *model
+// models are those of one script.
+type models struct {
+	*shape.Derivation
+	byKey sync.Map // modelKey -> *model
 }
 
 type modelKey struct{ user, settings string }
@@ -44,9 +44,9 @@ type model struct {
 	renewed atomic.Bool // a session has gone for a later one
 }
 
-// canEcho returns the key of the session's models.
-func (d *Deferral) canEcho(at *store.Store, sc *script) (key modelKey, ok bool) {
-	if sc.echoes.Echo == nil || d.Off.Has(shortcut.CopiedRehearsals) || d.Tx.HasWritten(at) || !d.Any() || len(sc.insertion.Slots) > 0 && !d.ordered() { // its rehearsal would draw
+// canDerive returns the key of the session's models.
+func (d *Deferral) canDerive(at *store.Store, sc *script) (key modelKey, ok bool) {
+	if sc.models.Derivation == nil || d.Off.Has(shortcut.CopiedRehearsals) || d.Tx.HasWritten(at) || !d.Any() || len(sc.insertion.Slots) > 0 && !d.ordered() { // its rehearsal would draw
 		return key, false
 	}
 	key, err := d.modelKey()
@@ -61,8 +61,8 @@ func (d *Deferral) modelKey() (modelKey, error) {
 	return modelKey{d.Login.User, settings.Key()}, nil
 }
 
-func (e *echoes) model(key modelKey) *model {
-	found, _ := e.models.Load(key)
+func (all *models) model(key modelKey) *model {
+	found, _ := all.byKey.Load(key)
 	m, _ := found.(*model)
 	return m
 }
@@ -73,19 +73,19 @@ func (d *Deferral) mayUse(m *model) bool {
 	return !m.began.Before(started) && (time.Since(m.began) <= time.Since(started)/2 || !m.renewed.CompareAndSwap(false, true))
 }
 
-// echo returns the insert's rows, or nil if it must be rehearsed.
-func (d *Deferral) echo(at *store.Store, sc *script, ids []int64) []shape.Row {
-	key, ok := d.canEcho(at, sc)
-	m := sc.echoes.model(key)
+// deriveRows returns the insert's rows, or nil if it must be rehearsed.
+func (d *Deferral) deriveRows(at *store.Store, sc *script, ids []int64) []shape.Row {
+	key, ok := d.canDerive(at, sc)
+	m := sc.models.model(key)
 	if !ok || m == nil || !d.mayUse(m) {
 		return nil
 	}
-	rows := sc.echoes.Rows(m.rows, &m.query, &d.use.query, d.clock.Time(), ids)
+	rows := sc.models.Rows(m.rows, &m.query, &d.use.query, d.clock.Time(), ids)
 	if rows == nil || slices.ContainsFunc(rows, func(row shape.Row) bool { return !d.restsOnOwnRows(at, sc.insertion.Table, row) }) {
 		return nil
 	}
 	d.noteSeen(m.seen, ids != nil)
-	echoesTotal.Inc()
+	derivedTotal.Inc()
 	return rows
 }
 
@@ -106,12 +106,12 @@ func (d *Deferral) restsOnOwnRows(at *store.Store, t *shape.Table, row shape.Row
 
 // keepModel follows a rehearsal.
 func (d *Deferral) keepModel(at *store.Store, sc *script, rows []shape.Row, seen batch.Seen, began time.Time) {
-	if key, ok := d.canEcho(at, sc); ok {
-		sc.echoes.keep(key, &d.use.query, rows, seen, began)
+	if key, ok := d.canDerive(at, sc); ok {
+		sc.models.keep(key, &d.use.query, rows, seen, began)
 	}
 }
 
-func (e *echoes) keep(key modelKey, q *wire.Query, rows []shape.Row, seen batch.Seen, began time.Time) {
+func (all *models) keep(key modelKey, q *wire.Query, rows []shape.Row, seen batch.Seen, began time.Time) {
 	if slices.ContainsFunc(rows, func(row shape.Row) bool { return !row.Allowed || !row.Passes }) {
 		return
 	}
@@ -120,10 +120,10 @@ func (e *echoes) keep(key modelKey, q *wire.Query, rows []shape.Row, seen batch.
 		row.Values = slices.Clone(row.Values)
 		m.rows = append(m.rows, row)
 	}
-	e.models.Store(key, m)
+	all.byKey.Store(key, m)
 }
 
-// takes says whether one of the transaction's rows may have a claim's key. Those of an echo have no names to compare.
+// takes says whether one of the transaction's rows may have a claim's key. Derived rows have no names to compare.
 func (own *ownRow) takes(t *shape.Table, c shape.Claim, values [][]byte) bool {
 	if c.Name != "" && !slices.Contains(own.claims, "") {
 		return slices.Contains(own.claims, c.Name)

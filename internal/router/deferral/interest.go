@@ -21,8 +21,8 @@ import (
 // queue of the rows that their open orders count on. Whoever could take the last of a row waits for those.
 
 const (
-	stakeEvery  = 100 * time.Millisecond
-	stakedAfter = hot.SpreadsIn + 2*stakeEvery
+	interestEvery   = 100 * time.Millisecond
+	interestedAfter = hot.SpreadsIn + 2*interestEvery
 )
 
 // runsLow is announced as a table is.
@@ -32,8 +32,8 @@ func (item *deferred) runsLow() bool {
 	return slices.ContainsFunc(item.steps, func(step shape.Step) bool { return step.Matches && !step.Ample })
 }
 
-// stake follows the answer to an update. It does not wait.
-func (d *Deferral) stake(item *deferred) {
+// declareInterest follows the answer to an update. It does not wait.
+func (d *Deferral) declareInterest(item *deferred) {
 	origin, err := d.queueOrigin()
 	if err != nil || item.matched() == 0 {
 		return
@@ -43,16 +43,16 @@ func (d *Deferral) stake(item *deferred) {
 		d.announce(takenBy(item.table.Table, size))
 	}
 	ctx, end := context.WithCancel(context.Background())
-	d.stakes = append(d.stakes, end)
+	d.interests = append(d.interests, end)
 	go func(rows []string, low string, at []int) {
 		for !d.hot.heat.HasDeferredWrites(low) {
-			if !sleep.For(ctx, stakeEvery) {
+			if !sleep.For(ctx, interestEvery) {
 				return
 			}
 		}
 		var t batch.Txn
 		defer t.End()
-		r := &batch.Request{Request: queue.Request{Want: queue.Stake, Rows: rows}, Origin: origin.Ref}
+		r := &batch.Request{Request: queue.Request{Want: queue.Interest, Rows: rows}, Origin: origin.Ref}
 		if _, err := d.hot.queue.Ask(d.Life, &t, at, r, []*batch.Interned{origin}); err == nil {
 			d.hot.queue.KeepRenewing(&t, r.Want, at, d.Tx.Activity())
 			<-ctx.Done()
@@ -60,21 +60,21 @@ func (d *Deferral) stake(item *deferred) {
 	}(rowsOf(item), runsLow(item.table.Table), []int{item.at.Index})
 }
 
-func (d *Deferral) endStakes() {
-	for _, end := range d.stakes {
+func (d *Deferral) endInterests() {
+	for _, end := range d.interests {
 		end()
 	}
-	d.stakes = nil
+	d.interests = nil
 }
 
-// mayOutwaitStakes is false of a transaction that others may be waiting for in the queue.
-func (d *Deferral) mayOutwaitStakes(item *deferred) bool {
+// mayOutwaitInterests is false of a transaction that others may be waiting for in the queue.
+func (d *Deferral) mayOutwaitInterests(item *deferred) bool {
 	return item.place == 0 && !d.ticket.taken && d.held == nil && d.hot.heat.HasDeferredWrites(batchedIn(item.table.Table)) &&
 		!slices.ContainsFunc(rowsOf(item), func(row string) bool { return slices.Contains(d.updatedRows(), row) })
 }
 
-func (d *Deferral) outwaitStakes(item *deferred) error {
-	if !sleep.For(d.Tx.Context(), stakedAfter-d.hot.heat.DeferredFor(runsLow(item.table.Table))) {
+func (d *Deferral) outwaitInterests(item *deferred) error {
+	if !sleep.For(d.Tx.Context(), interestedAfter-d.hot.heat.DeferredFor(runsLow(item.table.Table))) {
 		return d.Tx.Interruption()
 	}
 	_, err := d.askQueue([]*store.Store{item.at}, &batch.Request{Request: queue.Request{Want: queue.Outwait, Rows: rowsOf(item)}})
@@ -98,15 +98,15 @@ func (d *Deferral) outwaitAsHolder(r *state.Request) error {
 		return nil
 	}
 	if item := (&deferred{at: at, table: sc.probe.Table, script: sc}); d.leavesLess(r, item, 1) {
-		return d.outwaitStakes(item)
+		return d.outwaitInterests(item)
 	}
 	return nil
 }
 
-// leavesLess says whether an update that may wait for stakes would leave too little for so many of its like.
+// leavesLess says whether an update that may wait for interests would leave too little for so many of its like.
 func (d *Deferral) leavesLess(r *state.Request, item *deferred, likes int) bool {
 	_, a, err := d.probeUpdate(r, item, likes)
-	return err == nil && a == answer{} && d.mayOutwaitStakes(item) &&
+	return err == nil && a == answer{} && d.mayOutwaitInterests(item) &&
 		slices.ContainsFunc(item.steps, func(step shape.Step) bool { return step.Matches && step.Passes && !step.Plenty })
 }
 

@@ -19,8 +19,8 @@ import (
 // After a flip, the held orders would wait at each statement for its new script, and for the new owner's backends to parse and plan that.
 // So all of that is done in the background once the flip is imminent.
 
-// understudy is what that work keeps of the session that began it.
-type understudy struct {
+// scriptWarmer is what that work keeps of the session that began it.
+type scriptWarmer struct {
 	*HotRows
 	*template
 	next     *view.View
@@ -38,66 +38,66 @@ func (d *Deferral) foreseeScript(sc *script) {
 	}
 	settings, err := d.keeper.RehearsalSettings()
 	if at := v.Next.Place(t.Table.Group).Store; err == nil && at != nil && at.Last().Valid() {
-		u := &understudy{d.hot, t, v.Next, at, d.Login, settings, d.Tx.KnownSchema()}
-		go u.learn(&script{described: sc.described}, d.use.query.Clone())
+		w := &scriptWarmer{d.hot, t, v.Next, at, d.Login, settings, d.Tx.KnownSchema()}
+		go w.learn(&script{described: sc.described}, d.use.query.Clone())
 	}
 }
 
-func (u *understudy) learn(sc *script, statement wire.Query) {
-	if err := u.scriptWrite(sc, u.template, u.at, u.source(u.next, u.template, u.at, u.describe)); err != nil {
-		slog.Debug("cannot write a rehearsal ahead of a flip", "statement", u.SQL, "error", err) // its use will try again
+func (w *scriptWarmer) learn(sc *script, statement wire.Query) {
+	if err := w.scriptWrite(sc, w.template, w.at, w.source(w.next, w.template, w.at, w.describe)); err != nil {
+		slog.Debug("cannot write a rehearsal ahead of a flip", "statement", w.SQL, "error", err) // its use will try again
 		return
 	}
 	ready := &lazy.Value[*script]{}
 	ready.Value.Store(&sc)
-	u.scripts.LoadOrStore(scriptKey{placement: u.next.Placement}, ready)
-	if !u.awaitsFlip() {
+	w.scripts.LoadOrStore(scriptKey{placement: w.next.Placement}, ready)
+	if !w.awaitsFlip() {
 		return
 	}
 	var rehearsal *shape.Query
-	setUp := []wire.Query{wire.Text(beginKeyed, u.next.Epochs)}
+	setUp := []wire.Query{wire.Text(beginKeyed, w.next.Epochs)}
 	if sc.insertion == nil {
 		rehearsal = &sc.probe.Query
 	} else if rehearsal = &sc.insertion.Query; len(sc.insertion.Spec.Sequences) > 0 {
-		setUp = append(setUp, wire.Text(`SELECT cleave.draw_ceiling($1, 'cleave.era', '')`, u.Token())) // its own cannot be read yet
+		setUp = append(setUp, wire.Text(`SELECT cleave.draw_ceiling($1, 'cleave.era', '')`, w.Token())) // its own cannot be read yet
 	}
 	if sc.joint == nil { // it is planned for its values
 		return
 	}
 	one := rehearsal.Bind(&statement, func(shape.Need) []byte { return nil })
-	u.Pools.Warm(u.Life, u.at, u.login, u.settings, pool.LeastReserve, func(conn *pool.Conn) {
-		if u.awaitsFlip() && u.adopt(u.Life, conn) == nil {
-			batch.PlanAhead(conn, u.Token(), setUp, one, sc.joint.Bind([]*wire.Query{&one}))
+	w.Pools.Warm(w.Life, w.at, w.login, w.settings, pool.LeastReserve, func(conn *pool.Conn) {
+		if w.awaitsFlip() && w.adopt(w.Life, conn) == nil {
+			batch.PlanAhead(conn, w.Token(), setUp, one, sc.joint.Bind([]*wire.Query{&one}))
 		}
 	})
 }
 
 // awaitsFlip says whether the table has yet to come to its store. From then on the orders need the connections.
-func (u *understudy) awaitsFlip() bool {
-	return u.Tracker.Latest().Place(u.Table.Group).Peer == u.at.Name
+func (w *scriptWarmer) awaitsFlip() bool {
+	return w.Tracker.Latest().Place(w.Table.Group).Peer == w.at.Name
 }
 
-func (u *understudy) describe(sql string, oids []uint32) (*described, error) {
-	ctx, cancel := context.WithTimeout(u.Life, time.Second)
+func (w *scriptWarmer) describe(sql string, oids []uint32) (*described, error) {
+	ctx, cancel := context.WithTimeout(w.Life, time.Second)
 	defer cancel()
-	conn, err := u.Pools.Get(ctx, u.at, u.login, u.settings, pool.Aside)
+	conn, err := w.Pools.Get(ctx, w.at, w.login, w.settings, pool.Aside)
 	if err != nil {
 		return nil, err
 	}
 	defer conn.Release()
-	if err := u.adopt(ctx, conn); err != nil {
+	if err := w.adopt(ctx, conn); err != nil {
 		return nil, err
 	}
-	return u.describeOn(conn, u.next, sql, oids)
+	return w.describeOn(conn, w.next, sql, oids)
 }
 
 // adopt does for a connection what its session's transaction would.
-func (u *understudy) adopt(ctx context.Context, conn *pool.Conn) error {
-	u.schema.Impose(conn)
-	if u.at.Index == 0 {
+func (w *scriptWarmer) adopt(ctx context.Context, conn *pool.Conn) error {
+	w.schema.Impose(conn)
+	if w.at.Index == 0 {
 		return nil
 	}
-	oids, err := u.OIDs.Get(ctx, u.at, u.schema.Stamp)
+	oids, err := w.OIDs.Get(ctx, w.at, w.schema.Stamp)
 	if err == nil {
 		conn.Translator = oids
 	}

@@ -9,7 +9,7 @@ import (
 	"cleave/internal/pg/sqlstate"
 )
 
-func TestEchoedInsertsGetTheirOwnAnswers(t *testing.T) {
+func TestDerivedInsertsGetTheirOwnAnswers(t *testing.T) {
 	h := startHotShop(t)
 	ctx := t.Context()
 	h.exec(`CREATE DOMAIN cents AS bigint CHECK (VALUE >= 0);

@@ -14,8 +14,8 @@ import (
 func TestALookIsRepeatedAfterAFullPool(t *testing.T) {
 	t.Parallel()
 	picture := Picture{Owner: func(int) (*store.Store, bool) { return nil, false }}
-	sc := &scout{Service: &Service{Cluster: Cluster{Picture: func() Picture { return picture }}}}
-	sc.learn(&shape.Spec{}, nil)
-	assert.True(t, sc.mayPass(sqlstate.Errorf(sqlstate.Retry, "the store is overloaded")))
-	assert.False(t, sc.mayPass(sqlstate.Errorf(sqlstate.InsufficientPrivilege, "permission denied")))
+	insp := &inspector{Service: &Service{Cluster: Cluster{Picture: func() Picture { return picture }}}}
+	insp.learn(&shape.Spec{}, nil)
+	assert.True(t, insp.mayPass(sqlstate.Errorf(sqlstate.Retry, "the store is overloaded")))
+	assert.False(t, insp.mayPass(sqlstate.Errorf(sqlstate.InsufficientPrivilege, "permission denied")))
 }
