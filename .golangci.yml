@@ -12,6 +12,7 @@ linters:
     - durationcheck
     - errname
     - errorlint
+    - forbidigo
     - gocognit
     - gocritic
     - intrange
@@ -99,7 +100,12 @@ linters:
           deny: [{pkg: cleave/examples, desc: "is no part of the product"}]
     errcheck:
       exclude-functions: [fmt.Fprint, fmt.Fprintf, fmt.Fprintln]
-    gocognit:
+    forbidigo: # only internal/pg/wire builds pipelines, and its buffer and its steps are unexported; see docs/developing.md
+      analyze-types: true
+      forbid:
+        - {pattern: '^pgconn\.PgConn\.(StartPipeline|ExecBatch|Frontend)$', msg: "queue on a wire.Conn, or in a pgx.Batch, with a handler"}
+        - {pattern: '^pgx\.BatchResults\.(Exec|Query|QueryRow)$', msg: "give each queued query its result's handler"}
+        - {pattern: '^(wire|pool)\.Conn\.Hijack$', msg: "queue on the connection"}
       min-complexity: 30
     nolintlint:
       require-explanation: true
@@ -126,6 +132,9 @@ linters:
       context-background: false # clean-up runs after the test's context has ended
   exclusions:
     presets: [std-error-handling]
+    rules: # the rest speak to PostgreSQL as its clients, or by the replication protocol
+      - {linters: [forbidigo], path-except: '^internal/(router|cross|hot|commit|store)/'}
+      - {linters: [forbidigo], path: '_test\.go$'}
 formatters:
   enable: [gofmt, goimports]
   settings:

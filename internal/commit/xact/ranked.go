@@ -42,7 +42,7 @@ func CommitLocally(ctx context.Context, p *store.Primary, participant GID) error
 		return err
 	}
 	defer conn.Release()
-	pipeline := conn.Conn().PgConn().StartPipeline(ctx)
+	pipeline := conn.Conn().PgConn().StartPipeline(ctx) //nolint:forbidigo // a pgx.Batch has no Sync between its queries, and these have no results
 	for _, sql := range []string{countFinishSQL, "SET synchronous_commit = local", "COMMIT PREPARED " + participant.literal(), "SET synchronous_commit = on"} {
 		pipeline.SendQueryParams(sql, nil, nil, nil, nil)
 		pipeline.SendPipelineSync()

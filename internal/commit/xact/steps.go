@@ -104,7 +104,7 @@ func finish(ctx context.Context, p *store.Primary, participant GID, outcome Outc
 		verb = "COMMIT PREPARED "
 	}
 	err = p.Durably(ctx, func(conn *pgx.Conn) error {
-		pipeline := conn.PgConn().StartPipeline(ctx)
+		pipeline := conn.PgConn().StartPipeline(ctx) //nolint:forbidigo // as in CommitLocally
 		for _, id := range follows {
 			pipeline.SendQueryParams(fmt.Sprintf(`SELECT pg_advisory_xact_lock_shared(%d)`, id.Serial), nil, nil, nil, nil)
 			pipeline.SendPipelineSync()

@@ -166,6 +166,11 @@ func (r *reception) complete(kind byte, body []byte) error {
 	if s.kind == syncStep || s.kind == describe || s.kind == layout {
 		return ErrMalformed
 	}
+	if s.tagged && !r.muted {
+		if err := r.sinkOf(s).Message(kind, body); err != nil {
+			return err
+		}
+	}
 	if s.then != nil {
 		s.then()
 	}
@@ -175,11 +180,6 @@ func (r *reception) complete(kind byte, body []byte) error {
 			r.current.Tag = string(bytes.TrimSuffix(body, []byte{0}))
 		}
 		s.handler.Take(r.current)
-	}
-	if s.tagged && !r.muted {
-		if err := r.sinkOf(s).Message(kind, body); err != nil {
-			return err
-		}
 	}
 	r.current, r.nested, r.todo = Result{}, nil, r.todo[1:]
 	if len(r.todo) == 1 {

@@ -55,8 +55,8 @@ type Client interface {
 	Reader() *wire.Reader
 	// SetReadDeadline cuts a wait for them short.
 	SetReadDeadline(time.Time) error
-	// ConvoyFor returns the client's next reads if they can go along with one, or nil.
-	ConvoyFor(*txn.Participant, *state.Request) state.Followers
+	// FollowersOf returns the client's next reads if they can go along with one, or nil.
+	FollowersOf(*txn.Participant, *state.Request) state.Followers
 	// SignalSession does for a session's process id what pg_cancel_backend or pg_terminate_backend does.
 	SignalSession(pid uint32, terminate bool) (found bool, _ error)
 }

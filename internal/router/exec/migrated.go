@@ -55,8 +55,8 @@ func (x *Executor) catchUpRouted(r *state.Request) error {
 		return nil
 	}
 	requests := []*state.Request{r}
-	if r.Convoy != nil {
-		requests = append(requests, r.Convoy.Requests()...)
+	if r.Followers != nil {
+		requests = append(requests, r.Followers.Requests()...)
 	}
 	return x.CatchUp(r.RanAt, requests, r)
 }
@@ -241,10 +241,10 @@ func abandon(p *txn.Participant, err error) error {
 // undoOutplanned follows a CatchUp that has failed. The statement can start over if its stores had nothing else of the session.
 func (x *Executor) undoOutplanned(r *state.Request, err error, homes []*store.Store, untouched bool, start reply.Mark, entered int) error {
 	if !errors.Is(err, ErrOutplanned) || !untouched || !x.Out.Retract(start) {
-		if r.Convoy == nil {
+		if r.Followers == nil {
 			x.Out.RetractRows(start)
 		} else if x.Out.Retract(start) { // the error is then the first one's
-			r.Convoy = nil
+			r.Followers = nil
 		}
 		return err
 	}

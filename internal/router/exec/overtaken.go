@@ -93,7 +93,7 @@ func (b bookmarks) release() {
 // runsOf returns what is to be confirmed of a statement that has just been routed.
 func (x *Executor) runsOf(r *state.Request, homes []*store.Store) []txn.Run {
 	later := func() []*catalog.Relation {
-		if c := cmp.Or(r.Convoy, x.relay.convoy); c != nil {
+		if c := cmp.Or(r.Followers, x.relay.followers); c != nil {
 			return c.Tables()
 		}
 		return nil

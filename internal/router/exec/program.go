@@ -136,7 +136,7 @@ func (x *Executor) goBack(r *state.Request, last *try, again *AgainError, to Res
 			return again.Cause
 		}
 	}
-	if r.Convoy = nil; to != AtRouting {
+	if r.Followers = nil; to != AtRouting {
 		*r = last.request
 	}
 	r.Query.Reusable = "" // it was judged by its first plan

@@ -15,11 +15,11 @@ import (
 
 // relay passes a store's replies on to the client. It is a wire.Sink and a wire.Feeder.
 type relay struct {
-	x       *Executor
-	of      *replies
-	simple  bool
-	convoy  state.Followers // set while a pipeline has followers
-	copying chan error      // set while a goroutine reads the client's COPY data
+	x         *Executor
+	of        *replies
+	simple    bool
+	followers state.Followers // set while a pipeline has followers
+	copying   chan error      // set while a goroutine reads the client's COPY data
 
 	drawing *sequences.Drawing // set while it receives an answer that may show ids
 }
@@ -44,7 +44,7 @@ func (rl *relay) receive(p *txn.Participant, r *state.Request) (string, error) {
 
 func (rl *relay) Message(kind byte, body []byte) error {
 	x := rl.x
-	if kind == 'n' && rl.simple || rl.convoy != nil && !rl.convoy.Admit(kind) {
+	if kind == 'n' && rl.simple {
 		return nil
 	}
 	if x.Out.Message(kind, body); rl.drawing != nil {

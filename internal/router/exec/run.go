@@ -131,8 +131,8 @@ func (x *Executor) RunAt(p *txn.Participant, r *state.Request) (string, error) {
 				return tag, err
 			}
 		case strategy.PipelinedReads:
-			if c := x.client.ConvoyFor(p, r); c != nil {
-				return x.runConvoy(p, r, c)
+			if c := x.client.FollowersOf(p, r); c != nil {
+				return x.runPipelinedReads(p, r, c)
 			}
 		case strategy.Optimistic:
 			if tag, done, err := x.runProbed(p, r); done {
@@ -258,8 +258,8 @@ func (x *Executor) queueItself(p *txn.Participant, r *state.Request) {
 	x.queueAfterDecoys(p, r)
 	x.queueAfterUses(p, r)
 	x.QueueReadBacks(p, r)
-	if c := x.relay.convoy; c != nil {
-		c.Queue(p.Conn().Conn)
+	if c := x.relay.followers; c != nil {
+		c.Queue(p.Conn().Conn, &x.relay)
 	}
 }
 

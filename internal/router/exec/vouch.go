@@ -29,7 +29,7 @@ func (x *Executor) BeginAnswer(call *Call) {
 
 // EndAnswer follows all its checks.
 func (x *Executor) EndAnswer(call *Call) {
-	stands := call.Err == nil || !call.own.answer.withheld || call.Convoy != nil || !x.IsOwnError(call.Err)
+	stands := call.Err == nil || !call.own.answer.withheld || call.Followers != nil || !x.IsOwnError(call.Err)
 	call.Err = x.Out.Settle(stands, call.Err)
 }
 

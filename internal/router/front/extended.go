@@ -309,7 +309,7 @@ func (s *session) execute(f *wire.Fields) error {
 		r.Portal.Name = p.storeName()
 	}
 	tag, err := s.runPortal(p, &r)
-	if c := r.Convoy; c != nil && c.Settle(err) {
+	if c := r.Followers; c != nil && c.Settle(err) {
 		st.runs++
 		return err
 	}

@@ -75,7 +75,7 @@ func (s *session) serveFeed(name string, params map[string]string) error {
 	defer s.registerFeed(conn)()
 	s.Out.Encode(&pgproto3.BackendKeyData{ProcessID: conn.PID, SecretKey: s.cancelKey})
 	s.Out.Encode(&pgproto3.ReadyForQuery{TxStatus: 'I'})
-	from, to := conn.Hijack()
+	from, to := conn.Hijack() //nolint:forbidigo // the replication protocol has no pipelines
 	defer to.Close()
 	if err := s.Out.Flush(); err != nil {
 		return err

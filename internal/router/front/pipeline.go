@@ -3,6 +3,8 @@ package front
 import (
 	"slices"
 
+	"github.com/jackc/pgx/v5/pgconn"
+
 	"cleave/internal/commit/xact"
 	"cleave/internal/pg/wire"
 	"cleave/internal/router/clock"
@@ -21,33 +23,36 @@ import (
 // barrier of its own if its table were crossed. So it goes along only if it is not, and its answer counts only if the
 // store's marks have not changed by the time that it arrives.
 
-// convoy is a read's pipeline with its followers.
-type convoy struct {
+// clientPipeline is a read's pipeline with its followers.
+type clientPipeline struct {
 	s         *session
 	at        *store.Store
 	marks     *store.State // by which the followers were chosen
 	followers []follower
 	closed    bool // a Sync follows the last
+	client    wire.Sink
 
-	begun    int  // followers whose answers have begun
-	complete bool // the last answer has ended
-	cut      bool // the remaining answers do not count
+	begun int  // followers whose answers have begun
+	ended int  // and those whose answers have ended
+	cut   bool // the remaining answers do not count
 }
 
 // follower is a client's Bind and Execute of the unnamed portal, with any Parse and Describe between.
+// That of a read is the wire.Handler and the wire.Sink of its query.
 type follower struct {
 	portal
+	of         *clientPipeline
 	parsed     bool // its statement is the unnamed one, and came with it
 	needsMarks bool
 	end        int // of its messages, in the client's unread bytes
 }
 
-// ConvoyFor returns nil if no read can go along with r.
-func (s *session) ConvoyFor(p *txn.Participant, r *state.Request) state.Followers {
+// FollowersOf returns nil if no read can go along with r.
+func (s *session) FollowersOf(p *txn.Participant, r *state.Request) state.Followers {
 	if s.Sequences.HasUnkept() { // its rows must wait for those draws
 		return nil
 	}
-	c := &convoy{s: s, at: p.Store, marks: p.Store.Last().State}
+	c := &clientPipeline{s: s, at: p.Store, marks: p.Store.Last().State}
 	if s.executor.ShowsOrder(c.marks, r.Statement) != nil { // its snapshot needs a check of its own
 		return nil
 	}
@@ -112,7 +117,7 @@ func (s *session) mayFollow(st *statement) bool {
 		(st.description == nil || s.isCurrent(st) && !s.mayMisread(st))
 }
 
-func (c *convoy) Tables() (read []*catalog.Relation) {
+func (c *clientPipeline) Tables() (read []*catalog.Relation) {
 	for i := range c.followers {
 		if table := c.followers[i].statement.Reads[0]; !slices.Contains(read, table) {
 			read = append(read, table)
@@ -121,25 +126,27 @@ func (c *convoy) Tables() (read []*catalog.Relation) {
 	return read
 }
 
-func (c *convoy) Queue(conn *wire.Conn) {
+func (c *clientPipeline) Queue(conn *wire.Conn, client wire.Sink) {
+	c.client = client
 	for i := range c.followers {
 		f := &c.followers[i]
-		conn.QueueRelay(&f.query, wire.Portal{Describe: f.describe, Tagged: true}, nil)
+		f.of = c
+		conn.QueueRelay(&f.query, wire.Portal{Describe: f.describe, Tagged: true}, f)
 	}
 }
 
 // Requests returns the followers.
-func (c *convoy) Requests() (followers []*state.Request) {
+func (c *clientPipeline) Requests() (followers []*state.Request) {
 	for i := range c.followers {
 		followers = append(followers, &state.Request{Statement: c.followers[i].statement.Statement, Query: c.followers[i].query})
 	}
 	return followers
 }
 
-// Admit says whether a message from the store goes to the client.
-func (c *convoy) Admit(kind byte) bool {
-	if c.complete && !c.cut {
-		if c.followers[c.begun].needsMarks { // it has taken its snapshot by now
+func (f *follower) Message(kind byte, body []byte) error {
+	c := f.of
+	if c.begun == c.ended && !c.cut { // it is the first of its answer
+		if f.needsMarks { // it has taken its snapshot by now
 			g, err := c.at.AwaitBriefly(c.s.Tx.Context())
 			c.cut = err != nil || g.State.Version != c.marks.Version
 		}
@@ -147,12 +154,18 @@ func (c *convoy) Admit(kind byte) bool {
 			c.begin()
 		}
 	}
-	c.complete = c.cut || kind == 'C'
-	return !c.cut
+	if c.cut {
+		return nil
+	}
+	return c.client.Message(kind, body)
 }
 
+func (f *follower) Notice(n *pgconn.Notice) { f.of.client.Notice(n) }
+
+func (f *follower) Take(wire.Result) { f.of.ended++ }
+
 // begin answers the next follower's Parse and Bind.
-func (c *convoy) begin() {
+func (c *clientPipeline) begin() {
 	if c.followers[c.begun].parsed {
 		c.s.Out.Message('1', nil)
 	}
@@ -161,7 +174,7 @@ func (c *convoy) begin() {
 }
 
 // Settle leaves the session as if the followers whose answers have begun had run one by one. The last ended with err.
-func (c *convoy) Settle(err error) bool {
+func (c *clientPipeline) Settle(err error) bool {
 	if c.begun == 0 {
 		return false
 	}
@@ -185,10 +198,10 @@ func (c *convoy) Settle(err error) bool {
 	return true
 }
 
-func (c *convoy) EndsWithSync() bool { return c.closed }
+func (c *clientPipeline) EndsWithSync() bool { return c.closed }
 
-func (c *convoy) Failed(err error) error {
-	if c.complete && c.begun < len(c.followers) {
+func (c *clientPipeline) Failed(completed bool, err error) error {
+	if between := completed && c.begun == c.ended; (between || c.cut) && c.begun < len(c.followers) {
 		c.begin()
 	}
 	if c.cut && !txn.IsLost(err) { // the fault was in an answer that does not count, and has ended the transaction all the same

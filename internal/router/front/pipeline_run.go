@@ -141,7 +141,7 @@ func (w *writes) send(l *leg, end int, keys *foreignkey.Pipeline) (int, error) {
 		if err := s.Tx.Open(p); err != nil {
 			return "", err
 		}
-		w.queue(l, steps)
+		w.queue(l, sink)
 		writePipelines.Inc()
 		if err := s.Tx.Send(p, sink); err != nil {
 			return "", err
@@ -155,8 +155,8 @@ func (w *writes) send(l *leg, end int, keys *foreignkey.Pipeline) (int, error) {
 	return sink.current().number, err
 }
 
-func (w *writes) queue(l *leg, steps []*write) {
-	s, p, whole := w.s, l.Participant, &l.whole
+func (w *writes) queue(l *leg, rec *recorder) {
+	s, p, whole, steps := w.s, l.Participant, &l.whole, rec.steps
 	s.executor.QueueAhead(p, whole)
 	if l.reorder && sequences.Draws(whole.Plan) {
 		s.Sequences.DoubtOrder()
@@ -167,8 +167,8 @@ func (w *writes) queue(l *leg, steps []*write) {
 		p.Conn().QueueSilent(&foreignkey.TellAllParents)
 	}
 	for _, st := range steps {
-		st.RanAt = p
-		p.Conn().QueueRelay(&st.Query, wire.Portal{Describe: st.Portal.Describe, Tagged: true}, nil)
+		st.RanAt, st.recorder = p, rec
+		p.Conn().QueueRelay(&st.Query, wire.Portal{Describe: st.Portal.Describe, Tagged: true}, st)
 	}
 	s.executor.QueueReadBacks(p, whole)
 	if l.parents {
@@ -194,7 +194,7 @@ func (w *writes) answer(end int, err error) (string, bool, error) {
 			s.Out.AppendNotices(st.answer)
 		}
 	}
-	if first.Convoy = &w.convoy; err == nil {
+	if first.Followers = &w.clientPipeline; err == nil {
 		return state.SentTag, true, nil
 	}
 	if end > 0 {
@@ -210,7 +210,7 @@ func (w *writes) answer(end int, err error) (string, bool, error) {
 	return "", true, err
 }
 
-// recorder is the wire.Sink that keeps each step's answer.
+// recorder is the wire.Sink of a leg's pipeline. What the router's own queries raise there counts for the nearest step.
 type recorder struct {
 	s     *session
 	keys  *foreignkey.Pipeline
@@ -220,12 +220,16 @@ type recorder struct {
 
 func (rec *recorder) current() *write { return rec.steps[min(rec.done, len(rec.steps)-1)] }
 
-func (rec *recorder) Message(kind byte, body []byte) error {
-	if rec.current().answer.Message(kind, body); kind == 'C' {
-		rec.done++
-	}
+func (st *write) Message(kind byte, body []byte) error {
+	st.answer.Message(kind, body)
 	return nil
 }
+
+func (st *write) Notice(n *pgconn.Notice) { st.recorder.Notice(n) }
+
+func (st *write) Take(wire.Result) { st.recorder.done++ }
+
+func (*recorder) Message(byte, []byte) error { return nil }
 
 func (rec *recorder) Notice(n *pgconn.Notice) {
 	if st := rec.current(); n.Code == sqlstate.KeyNote {

@@ -31,18 +31,19 @@ const (
 
 // writes is a client's write with its followers.
 type writes struct {
-	convoy
+	clientPipeline
 	steps []*write // the first write, and then each follower's
 	legs  []*leg   // in the order of their first steps
 
 	mixed bool // some step is not blind
 }
 
-// write is one of the statements.
+// write is one of the statements. It is the wire.Handler and the wire.Sink of its query.
 type write struct {
 	*state.Request
-	number int
-	answer wire.Buffer
+	number   int
+	answer   wire.Buffer
+	recorder *recorder // of its leg
 }
 
 // leg is the statements of one store.
@@ -59,7 +60,7 @@ type leg struct {
 
 // writesFor returns nil if no write can go along with r.
 func (s *session) writesFor(r *state.Request) *writes {
-	w := &writes{convoy: convoy{s: s}}
+	w := &writes{clientPipeline: clientPipeline{s: s}}
 	for unnamed, end := s.statements[""], 0; end < maxPipeline; {
 		unread := wire.Fields{Rest: s.in.Unread()[end:]}
 		f, ok := s.readFollower(&unread, unnamed, strategy.PlainWrite)

@@ -134,7 +134,7 @@ func (c *call) noteOutput() { c.start, c.shifts = c.s.Out.Mark(), c.s.Deferral.H
 // keepShownDraws holds back an answer inside a transaction, until the ids that it may show would survive a failover.
 func (c *call) keepShownDraws() {
 	s, r := c.s, c.Request
-	if s.Tx.State == state.NoTransaction || r.Convoy != nil { // see runWrites and ConvoyFor
+	if s.Tx.State == state.NoTransaction || r.Followers != nil { // see runWrites and FollowersOf
 		return
 	}
 	if !r.DrawsKept {

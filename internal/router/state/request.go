@@ -40,7 +40,7 @@ type Request struct {
 	Early        *Early
 	ChecksKeys   bool // it has run, and its keys are being checked
 	Join         JoinTries
-	Convoy       Followers
+	Followers    Followers
 	RanAt        *txn.Participant
 	Origins      []wire.Origin  // of its query's results, if that spans stores
 	Tag          wire.Tag       // of its last run
@@ -117,15 +117,13 @@ type Followers interface {
 	Tables() []*catalog.Relation
 	// EndsWithSync says whether the client's Sync follows the last.
 	EndsWithSync() bool
-	// queue adds them to the pipeline.
-	Queue(*wire.Conn)
-	// admit says whether a message from the store goes to the client.
-	Admit(kind byte) bool
-	// failed takes the pipeline's error, and returns the one that counts.
-	Failed(error) error
+	// Queue adds them to the pipeline. Those of their answers that count go to the sink.
+	Queue(*wire.Conn, wire.Sink)
+	// Failed takes the pipeline's error, and whether the request itself has completed. It returns the error that counts.
+	Failed(completed bool, err error) error
 	// Requests returns them.
 	Requests() []*Request
-	// settle leaves the session as if they had run one by one, the last ending with err. It returns false if none has begun.
+	// Settle leaves the session as if they had run one by one, the last ending with err. It returns false if none has begun.
 	Settle(err error) bool
 }
 
