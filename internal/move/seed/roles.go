@@ -162,7 +162,8 @@ type querier interface {
 const roleIDsSQL = `SELECT jsonb_object_agg(rolname, oid)::text FROM pg_roles, cleave.roll WHERE store = $1 AND rolname !~ '^(pg_|cleave_keys_)'`
 
 // standbysRolesSQL lists the roles that a store's standbys have logged in with. Those logins stay the store's own.
-const standbysRolesSQL = `SELECT DISTINCT usename::text FROM pg_stat_activity WHERE backend_type = 'walsender' AND datid IS NULL AND usename IS NOT NULL`
+const standbysRolesSQL = `SELECT DISTINCT usename::text FROM pg_stat_activity WHERE backend_type = 'walsender' AND datid IS NULL AND usename IS NOT NULL
+	UNION SELECT rolname FROM pg_roles JOIN cleave.standby_logins ON role = oid`
 
 // roleChanges are statements in three steps, each of which bears on the next: those that follow renames and drops, those that take
 // back too much, and those that give what is lacking. A membership takes those that it let its role give with it.
@@ -205,6 +206,10 @@ func compareRoles(ctx context.Context, from, to *store.Grant, db querier) (roleC
 	}
 	rows, _ = db.Query(ctx, `SELECT cleave.note_shared_roles($1::text::jsonb, $2)`, ids, standbys)
 	renames, err := pgx.AppendRows([]string(nil), rows, pgx.RowTo[string])
+	if err == nil && to.Store.External {
+		rows, _ = db.Query(ctx, `SELECT cleave.note_standby_roles($1::text::jsonb)`, ids)
+		undo, err = pgx.AppendRows(undo, rows, pgx.RowTo[string])
+	}
 	return roleChanges{renames, undo, lacking}, err
 }
 

@@ -286,7 +286,7 @@ func (s *session) lookUp(user string) (account, error) {
 }
 
 const accountSQL = `SELECT r.oid, coalesce(rolpassword, ''), rolsuper, rolconnlimit, datconnlimit,
-		EXISTS (SELECT FROM pg_event_trigger WHERE evtevent = 'login' AND evtname NOT IN ('!cleave_login', '~cleave_login')
+		EXISTS (SELECT FROM pg_event_trigger WHERE evtevent = 'login' AND evtname NOT IN ('!cleave_login', '~cleave_login', 'cleave_readers')
 			AND (evtenabled IN ('O', 'A') OR NOT (SELECT first FROM cleave.meta))),
 		concat(r.oid, rolsuper, ARRAY(SELECT s::text FROM pg_db_role_setting s WHERE setrole IN (0, r.oid) ORDER BY setrole, setdatabase),
 			ARRAY(SELECT m::text FROM pg_auth_members m WHERE NOT rolsuper AND pg_has_role(r.oid, m.member, 'MEMBER') ORDER BY 1))

@@ -11,7 +11,7 @@ import (
 
 // LoginTriggersSQL lists the application's login triggers in the first store: a name and a function's OID.
 const LoginTriggersSQL = `SELECT evtname, evtfoid FROM pg_catalog.pg_event_trigger
-	WHERE evtevent OPERATOR(pg_catalog.=) 'login' AND evtenabled OPERATOR(pg_catalog.=) ANY ('{O,A}') AND evtname OPERATOR(pg_catalog.<>) ALL ('{!cleave_login,~cleave_login}')`
+	WHERE evtevent OPERATOR(pg_catalog.=) 'login' AND evtenabled OPERATOR(pg_catalog.=) ANY ('{O,A}') AND evtname OPERATOR(pg_catalog.<>) ALL ('{!cleave_login,~cleave_login,cleave_readers}')`
 
 // Pooled is a setting that only a router's pooled connections are started with.
 const Pooled = "cleave.pooled"

@@ -44,6 +44,7 @@ BEGIN
         RAISE feature_not_supported USING MESSAGE = 'a router does not alter the role that cleave logs in to a store with',
             HINT = 'Alter it in one store at a time, on a direct connection. A managed store''s own needs no change.';
     END IF;
+    PERFORM cleave.protect_standby_roles() WHERE cleave.role_writes() > 0;
 END $$;
 
 -- The roles that a later store shares with the first. Its others are its team's own. A role is noted by the transaction that makes it

@@ -27,6 +27,18 @@ CREATE FUNCTION cleave.is_named_as_standby(backend int) RETURNS boolean LANGUAGE
         WHERE s.pid = backend AND lower(application_name) = lower(coalesce(replace(name[1], '""', '"'), name[2])))
 $$;
 
+-- A reader that bypasses the routers can get a commit that no standby has, so its slot cannot be made again. From version 17, where PostgreSQL
+-- itself could have kept that slot, this refuses it. Earlier versions run nothing at a login. The setting guards against mistakes, and is no secret.
+CREATE FUNCTION cleave.refuse_direct_reader() RETURNS event_trigger LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
+BEGIN
+    IF pg_backend_pid() IN (SELECT pid FROM pg_stat_get_wal_senders()) AND current_setting('cleave.routed', true) IS NULL
+        AND current_setting('synchronous_standby_names') <> '' AND current_setting('application_name') <> 'cleave node'
+    THEN
+        RAISE feature_not_supported USING MESSAGE = 'a store of several nodes takes logical replication only through a router, since a failover would lose the slot',
+            HINT = format('Connect to the routers with options=--cleave.store=%s. The slot stays as it is.', (SELECT store FROM cleave.meta));
+    END IF;
+END $$;
+
 CREATE FUNCTION cleave.timeline() RETURNS text LANGUAGE sql RETURN left(pg_walfile_name(pg_current_wal_lsn()), 8);
 
 -- Makes the slots of an earlier primary again, and then notes the present ones. The transaction must not have written.
@@ -85,6 +97,11 @@ BEGIN
         RETURNING name
     )
     DELETE FROM cleave.slots WHERE name NOT IN (TABLE noted);
+    IF current_setting('server_version_num')::int >= 170000 AND current_setting('wal_level') = 'logical'
+        AND NOT EXISTS (SELECT FROM pg_event_trigger WHERE evtname = 'cleave_readers')
+    THEN
+        PERFORM cleave.run_own_ddl('CREATE EVENT TRIGGER cleave_readers ON login EXECUTE FUNCTION cleave.refuse_direct_reader()');
+    END IF;
 END $$;
 
 REVOKE ALL ON FUNCTION cleave.note_routed_reader, cleave.is_named_as_standby, cleave.timeline, cleave.keep_slots FROM PUBLIC;

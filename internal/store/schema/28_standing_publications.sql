@@ -107,6 +107,37 @@ BEGIN
     CLOSE written;
 END $$;
 
+-- The name that an identifier stands for. Unlike parse_ident, it takes any text.
+CREATE FUNCTION cleave.name_of(identifier text) RETURNS name LANGUAGE sql IMMUTABLE
+RETURN CASE WHEN identifier ^@ '"' THEN replace(left(substr(identifier, 2), -1), '""', '"') ELSE lower(identifier COLLATE "C") END::name;
+
+-- PostgreSQL refuses SET UNLOGGED for a table that a publication lists. So one that is listed only for being in its schema is taken out first.
+-- Nothing but its text tells what a command is about to alter. After a wrong guess, cleave.follow_publications lists the table again.
+CREATE FUNCTION cleave.unlist_before_unlogging() RETURNS event_trigger LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
+DECLARE
+    word    CONSTANT text := '(?:"(?:[^"]|"")+"|[^\s"''.;,*()]+)';
+    command text;
+    listed  record;
+BEGIN
+    IF NOT EXISTS (SELECT FROM cleave.listed_schemas) OR cleave.is_hushed() OR cleave.is_relay() THEN
+        RETURN;
+    END IF;
+    command := concat(current_query(), ';', cleave.call_stack());
+    IF command !~* 'unlogged' THEN
+        RETURN;
+    END IF;
+    FOR listed IN SELECT DISTINCT publication, schema, prrelid
+        FROM regexp_matches(regexp_replace(command, '/\*(?:[^*]|\*+[^*/])*\*+/|--[^\n]*', ' ', 'g'),
+            format('\malter\s+table\s*(?:if\s+exists\M\s*)?(?:only\M[\s(]*)?(?:(%1$s)\s*\.\s*)*(%1$s)[^;]*\mset\s+unlogged\M', word), 'gi') named
+        JOIN pg_class c ON relname = cleave.name_of(named[2]) JOIN pg_namespace n ON n.oid = relnamespace AND nspname = coalesce(cleave.name_of(named[1]), nspname)
+        JOIN cleave.listed_schemas ON c.oid = ANY (added) JOIN pg_publication_rel ON (prpubid, prrelid) = (publication, c.oid)
+        WHERE cleave.owns(cleave.coming_group(c.oid))
+    LOOP
+        PERFORM cleave.alter_publication(listed.publication, 'DROP TABLE ONLY ' || listed.prrelid::regclass);
+        UPDATE cleave.listed_schemas SET added = array_remove(added, listed.prrelid) WHERE (publication, schema) = (listed.publication, listed.schema);
+    END LOOP;
+END $$;
+
 CREATE FUNCTION cleave.follow_publications() RETURNS event_trigger LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
 BEGIN
     IF NOT EXISTS (SELECT FROM cleave.whole_publications UNION ALL SELECT FROM cleave.listed_schemas UNION ALL SELECT FROM pg_publication_namespace) THEN
@@ -141,4 +172,4 @@ BEGIN
     END LOOP;
 END $$;
 
-REVOKE ALL ON FUNCTION cleave.publish_first_rows, cleave.refuse_unfed_tables, cleave.coming_group, cleave.alter_publication, cleave.fill_publications, cleave.list_schemas_of FROM PUBLIC;
+REVOKE ALL ON FUNCTION cleave.name_of, cleave.publish_first_rows, cleave.refuse_unfed_tables, cleave.coming_group, cleave.alter_publication, cleave.fill_publications, cleave.list_schemas_of FROM PUBLIC;

@@ -45,6 +45,8 @@ BEGIN
     CREATE EVENT TRIGGER cleave_standing ON ddl_command_end WHEN TAG IN ('CREATE TABLE', 'CREATE TABLE AS', 'SELECT INTO', 'ALTER TABLE',
         'CREATE SCHEMA', 'CREATE EXTENSION', 'ALTER EXTENSION', 'ALTER PUBLICATION', 'DROP PUBLICATION') EXECUTE FUNCTION cleave.follow_publications();
     ALTER EVENT TRIGGER cleave_standing ENABLE ALWAYS;
+    CREATE EVENT TRIGGER cleave_listed ON ddl_command_start WHEN TAG IN ('ALTER TABLE') EXECUTE FUNCTION cleave.unlist_before_unlogging();
+    ALTER EVENT TRIGGER cleave_listed ENABLE ALWAYS;
     CREATE EVENT TRIGGER cleave_grant ON ddl_command_start WHEN TAG IN ('GRANT', 'REVOKE', 'DROP OWNED') EXECUTE FUNCTION cleave.await_turn_to_grant();
     ALTER EVENT TRIGGER cleave_grant ENABLE ALWAYS;
     CREATE EVENT TRIGGER cleave_grant_end ON ddl_command_end WHEN TAG IN ('GRANT', 'REVOKE', 'DROP OWNED') EXECUTE FUNCTION cleave.follow_grant();

@@ -1,7 +1,7 @@
 #!/usr/bin/python3
 # Expected to fail.
 # Needs the newer PostgreSQL.
-"""A slot that was made with `failover`, and is read past the routers, outlasts its primary. CONTROL=1 leaves it unread."""
+"""A slot that was made with `failover`, and is read by SQL, outlasts its primary. CONTROL=1 leaves it unread."""
 from feedkit import logical, until
 from rig import CONTROL, answer, connect, verdict
 

@@ -1,0 +1,44 @@
+# What a router and a node may change about a feed's reader
+
+Ten outside scripts showed one habit: cleave had changed something for its own sake, such as a name, a timeout or a list, and the reader met that change. No option here was timed against another.
+
+## Knowing a routed reader
+
+Only a routed reader's slot may be made again after a failover.
+
+| Mark | Verdict |
+| --- | --- |
+| A prefix of `application_name` | Monitors lost the reader, and a `SET` removed it. |
+| An advisory lock | `DISCARD ALL` removes it, which is why there were both. |
+| **A row with the backend's id and start** | Chosen. It costs one write for each connection. |
+
+The prefix had also hidden a deadlock. With its own name, a reader can match an external store's `synchronous_standby_names`. Commits then wait for it, while the router holds its events until a later commit.
+To pass such a reader's events on at once would work until it reconnects: the router needs a lease to dial, and a lease is a commit. So it is refused. A star matches it as it always did.
+
+## Timeouts
+
+PostgreSQL has one `wal_receiver_timeout` and one `wal_retrieve_retry_interval` for standbys and subscriptions alike. But only a primary runs subscriptions, so a node changes both when it is promoted.
+`wal_sender_timeout` can be set for a connection, so standbys bring theirs.
+
+The default of 60 s alone passes the script. But a router reads up to 16 MB ahead, which at 300 kB/s is nearly a minute more before the reader sees a keepalive.
+Less read-ahead would mean more replicated writes for each megabyte. So the router repeats the reader's last report, and only while the reader takes a backlog: a dead reader must still time out.
+
+## Refusing a direct reader
+
+| Where | Verdict |
+| --- | --- |
+| `pg_hba.conf` | A logical connection matches the same lines as an ordinary one. |
+| The node ends it at its next look | It has had events by then, and gets more with each retry. That is no refusal. |
+| **A login trigger** | Chosen. It exists from 17, which is also where one PostgreSQL could have kept the slot. |
+
+A slot that is read by SQL is still lost. The planner does not put a body in place of a volatile function that returns a set, and to refuse all such reading would break pollers that accept the loss.
+
+## The roles of an external store's standbys
+
+| Spare | Verdict |
+| --- | --- |
+| Every role with `REPLICATION` | A feed's reader would keep its old password there, and outlast its drop. |
+| Every role that has had a physical connection | One `pg_basebackup` would do the same to its user. |
+| **Those that have replayed the log; until there is one, those seen while the first store had no such name** | Chosen. |
+
+A role that is made in both stores within one look of the coordinator, and whose standby has never been seen, is still taken for shared.
