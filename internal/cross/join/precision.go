@@ -35,13 +35,16 @@ func unrounded(c *catalog.Column, element string) string {
 	return fmt.Sprintf("(SELECT at FROM pg_catalog.unnest(ARRAY[ROW(%s::pg_catalog.%s)]) exact (at %s))", element, carriers[c.TypeOID].name, c.Type)
 }
 
-// refuseUnroundedWrite keeps such times out of the other stores, where the next copy would round them.
+// refuseUnroundedWrite keeps such times out of other stores' columns that are declared alike, where the next copy would round them.
 func (c *compiler) refuseUnroundedWrite(s *scan) {
-	if !s.unrounded || s.live || len(c.Statement.Writes) == 0 {
+	if !s.unrounded || s.live || c.tree.GetDeleteStmt() != nil {
 		return
 	}
 	for _, col := range s.carried() {
-		if isStamped(s.real(), col) {
+		couldKeep := func(target *catalog.Relation) bool {
+			return target.Group != s.real().Group && slices.ContainsFunc(target.Columns, func(other *catalog.Column) bool { return base(other).Type == col.Type })
+		}
+		if isStamped(s.real(), col) && slices.ContainsFunc(c.Statement.Writes, couldKeep) {
 			c.fail(refusal("Give the column no precision.",
 				"a write that spans stores cannot read column %s of %s, which has a precision and is stamped by moddatetime", col.Quoted, s.real()))
 		}

@@ -1,8 +1,7 @@
 #!/usr/bin/python3
-# Expected to fail.
 """A write across stores is refused if it only tests a column that moddatetime stamps and that has a precision, as a job does that clears the lines of
 stale baskets. No such time would leave the first store.
-Cause: refuseUnroundedWrite (cross/join/precision.go) refuses any fetched column, and not only one that is stored. CONTROL=1 gives the column no precision."""
+CONTROL=1 gives the column no precision."""
 from pair import pair
 from rig import CONTROL
 

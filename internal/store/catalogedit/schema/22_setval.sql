@@ -22,6 +22,9 @@ CREATE FUNCTION cleave.guard_setval() RETURNS void LANGUAGE plpgsql SET search_p
 BEGIN
     PERFORM cleave.replace_setval() WHERE to_regproc('pg_catalog.cleave_sequence') IS NULL AND cleave.is_superuser();
     PERFORM cleave.guard_fast_path() WHERE to_regproc('pg_catalog.cleave_own_input') IS NULL AND cleave.is_superuser();
+    IF EXISTS (SELECT FROM cleave.split) AND cleave.is_superuser() THEN -- not before, since this helper cannot report a bad name softly
+        UPDATE pg_type SET typinput = to_regproc('cleave_own_input') WHERE oid = 'regclass'::regtype AND typinput = 'regclassin'::regproc;
+    END IF;
 END $$;
 
 -- The protocol's fast-path call plans nothing, and has no query. But the sequence passes its type's receive or input function, and each
@@ -31,8 +34,8 @@ END $$;
 -- which passes as a name: both end at a zero byte. It is made a text at once, since a plan would copy only a name's 64 bytes.
 CREATE FUNCTION cleave.guard_fast_path() RETURNS void LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
 BEGIN
-    PERFORM FROM pg_type WHERE oid = 'regclass'::regtype AND typinput = 'regclassin'::regproc FOR UPDATE;
-    IF NOT FOUND THEN
+    PERFORM FROM pg_type WHERE oid = 'regclass'::regtype FOR UPDATE;
+    IF EXISTS (SELECT FROM pg_proc WHERE proname = 'cleave_own_input') THEN -- a rival has made it
         RETURN;
     END IF;
     PERFORM cleave.add_helpers($ddl$
@@ -61,7 +64,7 @@ BEGIN
             END IF;
             RETURN rel;
         END $body$ $ddl$);
-    UPDATE pg_type SET typreceive = to_regproc('cleave_own_receive'), typinput = to_regproc('cleave_own_input') WHERE oid = 'regclass'::regtype;
+    UPDATE pg_type SET typreceive = to_regproc('cleave_own_receive') WHERE oid = 'regclass'::regtype;
 END $$;
 
 -- setval has no hook, so its two forms are given a body that asks cleave.admit_setval first. It also keeps cleave's own
