@@ -5,6 +5,7 @@ import (
 
 	"cleave/internal/pg/sqlstate"
 	"cleave/internal/router/state"
+	"cleave/internal/router/txn"
 )
 
 // Every participant has every open savepoint: one that begins late makes them from the log.
@@ -60,4 +61,26 @@ func (s *session) rollbackToSavepoint(r *state.Request) (string, error) {
 	tx.Shown = nil
 	s.Deferral.RollBackDeferred(tx.Log[at].Number)
 	return "ROLLBACK", nil
+}
+
+// abortSubtransaction undoes the work since the latest savepoint, as an error does in PostgreSQL, so that its locks do not wait
+// for the client's ROLLBACK TO. A store that has raised the error itself has done so, but work across stores may have
+// put a savepoint of the router's own in between.
+func (s *session) abortSubtransaction() {
+	tx := &s.Tx
+	savepoints := tx.Savepoints()
+	if len(savepoints) == 0 || slices.ContainsFunc(tx.Participants(), (*txn.Participant).Lost) {
+		return
+	}
+	latest := tx.Log[savepoints[len(savepoints)-1]]
+	if tx.Rearm(); s.Death() != nil { // the error may have been a cancel
+		return
+	}
+	begun := tx.Begun()
+	for _, p := range begun {
+		if (p.Conn().TxStatus != 'E' || len(begun) > 1) && !p.Owes(latest.Query) {
+			_ = tx.RollBackTo(p, latest.Command("ROLLBACK TO")) // one that fails this is lost, and the transaction with it
+		}
+	}
+	s.Deferral.RollBackDeferred(latest.Number)
 }

@@ -190,6 +190,9 @@ func (s *session) abort() {
 		s.rollback()
 		return
 	}
+	if !tx.Failed {
+		s.abortSubtransaction()
+	}
 	if len(tx.Savepoints()) == 0 || slices.ContainsFunc(tx.Participants(), (*txn.Participant).Lost) {
 		kept, lost := tx.Fallback, tx.LostSavepoints
 		for _, at := range tx.Savepoints() {

@@ -81,10 +81,13 @@ func (p *Participant) Owe(q wire.Query) { p.owed = append(p.owed, q) }
 
 // OweOnce is Owe for a query that need not run twice in a row, as ahead of a pipeline of like statements.
 func (p *Participant) OweOnce(q wire.Query) {
-	if !slices.ContainsFunc(p.owed, q.Equal) {
+	if !p.Owes(q) {
 		p.Owe(q)
 	}
 }
+
+// Owes says whether a query is still to be sent.
+func (p *Participant) Owes(q wire.Query) bool { return slices.ContainsFunc(p.owed, q.Equal) }
 
 // BarrierCovers says whether any barrier that it has passed counts on a primary.
 func (p *Participant) BarrierCovers(at *store.Primary) bool {
