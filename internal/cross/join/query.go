@@ -363,7 +363,11 @@ func (c *compiler) expression(s *scope, root proto.Message) {
 			}
 			n.Source = c.assigned
 		case *pg.FuncCall:
-			c.noteInspection(s, n)
+			c.noteInspection(s, c.overloads(n), n.Args...)
+			return true
+		case *pg.A_Expr:
+			_, op := analyze.SplitName(n.Name)
+			c.noteInspection(s, c.catalog.Operators(op), n.Lexpr, n.Rexpr)
 			return true
 		case *pg.JsonArrayQueryConstructor:
 			c.query(s, n.Query, nil)

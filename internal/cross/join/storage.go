@@ -2,26 +2,24 @@ package join
 
 import (
 	"cmp"
-	"slices"
 
 	pg "github.com/pganalyze/pg_query_go/v6"
 
-	"cleave/internal/sql/analyze"
+	"cleave/internal/sql/catalog"
 )
 
-// inspectors tell how a value is stored. A fetched one has been decompressed, and has left its table.
-var inspectors = []string{"pg_column_size", "pg_column_compression", "pg_column_toast_chunk_id"}
-
-func (c *compiler) noteInspection(s *scope, call *pg.FuncCall) {
-	_, name := analyze.SplitName(call.Funcname)
-	if !slices.Contains(inspectors, name) {
+// noteInspection follows the arguments of a function that may tell how a value is stored, itself or by what it calls.
+// A fetched one has been decompressed, and has left its table.
+func (c *compiler) noteInspection(s *scope, functions []*catalog.Function, args ...*pg.Node) {
+	name := c.inspectorIn(functions)
+	if name == "" {
 		return
 	}
-	if find[*pg.SelectStmt](call.Args...) != nil {
+	if find[*pg.SelectStmt](args...) != nil {
 		c.inspectedBy = name
 		return
 	}
-	for _, ref := range find[*pg.ColumnRef](call.Args...) {
+	for _, ref := range find[*pg.ColumnRef](args...) {
 		if col := s.resolve(ref); col.source != nil {
 			col.source.scan.inspectedBy = name
 		} else {
@@ -30,9 +28,22 @@ func (c *compiler) noteInspection(s *scope, call *pg.FuncCall) {
 	}
 }
 
+func (c *compiler) inspectorIn(functions []*catalog.Function) (name string) {
+	if c.Statement.State.Inspects == "" {
+		return ""
+	}
+	for _, f := range functions {
+		name = cmp.Or(name, c.Cache.Routine(f, c.path).State.Inspects)
+	}
+	return name
+}
+
 // refuseInspection is for a scan whose fetched rows take its table's place.
 func (c *compiler) refuseInspection(s *scan) {
-	if name := cmp.Or(s.inspectedBy, c.inspectedBy); name != "" && !s.live {
+	if s.live || c.Statement.State.Inspects == "" {
+		return
+	}
+	if name := cmp.Or(s.inspectedBy, c.inspectedBy, c.inspectorIn(c.Cache.CalledUnseen(c.tree, c.Statement.Plan))); name != "" {
 		c.fail(refusal("Use octet_length, or call it in a query of that table alone.",
 			"%s cannot tell how the values of %s are stored, in a statement that spans stores", name, s.real()))
 	}

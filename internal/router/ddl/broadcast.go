@@ -236,7 +236,7 @@ func (d *Runner) aroundEvaluation(r *state.Request) (g guards, _ error) {
 	alter := tree.GetAlterTableStmt()
 	attaches := len(analyze.Find[*pg.PartitionBoundSpec](tree)) > 0 // every store keeps a bound's value
 	if (alter != nil || attaches || tree.GetAlterDomainStmt() != nil) && len(analyze.Find[*pg.FuncCall](tree)) > 0 {
-		g = guards{[]wire.Query{d.CountUses(false)}, []wire.Query{d.ConfirmUses()}, true}
+		g = guards{[]wire.Query{d.CountUses(state.NoLocks)}, []wire.Query{d.ConfirmUses()}, true}
 	}
 	g.before = append(d.rewindPlaceholders(r, tree), g.before...)
 	if alter == nil || attaches {

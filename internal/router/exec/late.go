@@ -115,7 +115,7 @@ func (x *Executor) fireLate(p *txn.Participant) error {
 	x.conns.Of(p).firesLate = false
 	queries := append([]wire.Query{x.Keys.Enforcer().FireDeferred()}, state.HideToken...)
 	if len(x.Tx.View.Seeded) > 1 {
-		queries = slices.Concat([]wire.Query{x.CountUses(x.conns.Of(p).ranOpaque)}, queries, []wire.Query{x.ConfirmUses()})
+		queries = slices.Concat([]wire.Query{x.CountUses(x.lateLocks(p))}, queries, []wire.Query{x.ConfirmUses()})
 	}
 	if err := x.Tx.Open(p); err != nil {
 		return err
@@ -139,7 +139,7 @@ func (x *Executor) FireEarly(set func() error) error {
 	for _, p := range firing {
 		inner := set
 		if set = func() error { return x.watchingScans(p, inner) }; split {
-			p.Owe(x.CountUses(x.conns.Of(p).ranOpaque))
+			p.Owe(x.CountUses(x.lateLocks(p)))
 		}
 	}
 	err := set()

@@ -17,6 +17,25 @@ func (x *Executor) hidesUses(p *txn.Participant, r *state.Request) bool {
 	return len(x.Tx.View.Seeded) > 1 && !r.NoTransaction && (r.Opaque || r.HiddenDDL || r.Kind == analyze.Fetch && x.conns.Of(p).ranOpaque)
 }
 
+// locksOf spares code that only fills in a template the cost of counting.
+func (x *Executor) locksOf(r *state.Request) state.Locks {
+	switch {
+	case r.HiddenLock || state.Passes(r, analyze.QuotesLock):
+		return state.AllLocks
+	case r.State.FreeSQL || r.State.ComputesSQL || r.Kind == analyze.Fetch || x.Tx.View.Catalog.LocksTables:
+		return state.StrongLocks
+	}
+	return state.NoLocks
+}
+
+// lateLocks is locksOf for deferred triggers.
+func (x *Executor) lateLocks(p *txn.Participant) state.Locks {
+	if x.conns.Of(p).ranOpaque {
+		return state.AllLocks
+	}
+	return state.NoLocks
+}
+
 func (x *Executor) noteNotifies(p *txn.Participant, r *state.Request) {
 	if r.Notifies || state.Passes(r, analyze.QuotesNotify) {
 		p.MustDecide, *x.Tx.Notifies.Of(p) = true, true // or its commit would leave no receipt, and might be repeated
@@ -40,7 +59,7 @@ func (x *Executor) queueBeforeUses(p *txn.Participant, r *state.Request) {
 		}
 		x.conns.Of(p).ranOpaque = true
 	case x.hidesUses(p, r):
-		count := x.CountUses(r.HiddenLock || r.State.HidesAnalyze || state.Passes(r, analyze.QuotesLock) || state.Passes(r, analyze.QuotesAnalyze))
+		count := x.CountUses(x.locksOf(r))
 		p.Conn().QueueSilent(&count)
 		x.conns.Of(p).ranOpaque = true
 	default:

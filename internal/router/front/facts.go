@@ -31,19 +31,20 @@ func (s *session) supplyFacts(r *state.Request) error {
 		e.Hint = "Read pg_settings in the statement itself."
 		return e
 	}
-	if !r.State.Facts && r.State.HiddenFact == "" || !state.RunsQuery(r) {
+	fact := cmp.Or(r.State.HiddenFact, passedFact(r))
+	if !r.State.Facts && fact == "" || !state.RunsQuery(r) {
 		return nil
 	}
 	s.Tx.SurveyOwners()
-	hidden := r.State.HiddenFact != ""
-	if r.State.HiddenFact == analyze.Populated {
+	hidden := fact != ""
+	if fact == analyze.Populated {
 		hidden = slices.ContainsFunc(s.Tx.View.Catalog.Relations, func(rel *catalog.Relation) bool {
 			return rel.Kind == catalog.MaterializedView && s.Tx.View.Place(rel.Group).Store != s.Stores.First()
 		})
 	}
 	if len(s.Tx.View.Owners) > 1 && (hidden || r.State.Facts && r.Kind == analyze.DDL) {
 		e := sqlstate.Errorf(sqlstate.Unsupported, "a function, view or CREATE ... AS would get sizes or statistics from one store only")
-		e.Detail = r.State.HiddenFact
+		e.Detail = fact
 		e.Hint = "Send its query by itself, or as INSERT ... SELECT. A function may ask for the size of a table that it names."
 		return e
 	}
@@ -59,6 +60,20 @@ func (s *session) supplyFacts(r *state.Request) error {
 		from.home = homes[0]
 	}
 	return s.RewriteTree(r, func(tree *pg.Node) (bool, error) { return overlay.Rewrite(tree, r.Path, s.Tx.View.Catalog, from) })
+}
+
+// passedFact returns the fact that a statement's values speak of, if they may become dynamic SQL.
+func passedFact(r *state.Request) (fact string) {
+	if !r.State.PassesText {
+		return ""
+	}
+	if !r.State.Facts { // or else its own query names them
+		fact = analyze.QuotedFact(r.SQL)
+	}
+	for _, param := range r.Query.Params {
+		fact = cmp.Or(fact, analyze.QuotedFact(string(param)))
+	}
+	return fact
 }
 
 // factSources implements overlay.Sources, on the transaction's own connections.

@@ -3,7 +3,6 @@ package state
 import (
 	"errors"
 	"regexp"
-	"strconv"
 	"strings"
 
 	"github.com/jackc/pgx/v5/pgconn"
@@ -63,9 +62,19 @@ func (s *Session) ownsSequence(at *store.Store, name string) bool {
 	return !known && at.Index == 0
 }
 
+// Locks says which of a statement's locks count as uses.
+type Locks string
+
+// The strong ones start at SHARE UPDATE EXCLUSIVE.
+const (
+	NoLocks     Locks = "none"
+	StrongLocks Locks = "strong"
+	AllLocks    Locks = "all"
+)
+
 // CountUses goes ahead of a statement that may use what it does not name.
-func (s *Session) CountUses(locks bool) wire.Query {
-	return wire.Text(`SELECT cleave.count_uses($1, $2)`, s.Token(), strconv.FormatBool(locks))
+func (s *Session) CountUses(locks Locks) wire.Query {
+	return wire.Text(`SELECT cleave.count_uses($1, $2)`, s.Token(), string(locks))
 }
 
 // ConfirmUses follows it, and fails if it has used what is another store's.

@@ -71,12 +71,17 @@ func (u pidUses) compares(source string, trees []*pg.Node) (compares bool) {
 			return !ok || query.FromClause == nil || usesTables(&pg.Node{Node: &pg.Node_SelectStmt{SelectStmt: query}})
 		})
 	}
+	var own []*pg.Node
 	notePID := func(m message) {
 		n, _ := m.(*pg.Node)
+		if slices.Contains(own, n) {
+			return
+		}
 		_, function := SplitName(n.GetFuncCall().GetFuncname())
 		compares = compares || u.givers[function] || len(n.GetColumnRef().GetFields()) == 1 && slices.Contains(variables, ColumnName(n))
 	}
 	for _, tree := range trees {
+		own = SelfLookups(tree)
 		outsideCatalog(tree, func(m message) {
 			if u.looksUp(m) {
 				outsideCatalog(m, notePID)

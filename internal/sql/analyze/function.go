@@ -246,7 +246,9 @@ func (a *analysis) body(s scope, f *catalog.Function, b body) {
 	for _, tree := range b.statements {
 		a.statement(s, tree)
 	}
-	a.notePIDs(f.Source, b.statements)
+	if a.notePIDs(f.Source, b.statements); strings.Contains(strings.ToLower(f.Source), activityView) {
+		a.others.noteStatements(b.statements...)
+	}
 }
 
 func (a *analysis) do(s scope, n *pg.DoStmt) {

@@ -1,6 +1,8 @@
 package analyze
 
 import (
+	"slices"
+
 	pg "github.com/pganalyze/pg_query_go/v6"
 
 	"cleave/internal/sql/catalog"
@@ -10,11 +12,21 @@ import (
 type others struct {
 	locks, keys bool // it reads pg_locks, and names the columns that tell which advisory lock a row is
 	activity    bool // it reads pg_stat_activity, or pg_locks in a query whose columns are not known
+	beyondSelf  bool // a query of pg_stat_activity can find another session than its own
+}
+
+const activityView = "pg_stat_activity"
+
+// noteStatements takes a function's statements, or the client's own.
+func (o *others) noteStatements(trees ...*pg.Node) {
+	for _, tree := range trees {
+		o.beyondSelf = o.beyondSelf || o.activity && slices.ContainsFunc(processQueries(tree), processQuery.findsOthers)
+	}
 }
 
 func (o *others) noteRelation(s scope, r *catalog.Relation) {
 	o.locks = o.locks || r.Name == "pg_locks"
-	o.activity = o.activity || r.Name == "pg_stat_activity" || r.Name == "pg_locks" && s.stored
+	o.activity = o.activity || r.Name == activityView || r.Name == "pg_locks" && s.stored
 }
 
 func (o *others) noteCall(function string) {
@@ -30,8 +42,8 @@ func (a *analysis) judgeOthers(tree *pg.Node) {
 	if p.Kind == DDL || len(p.Reads)+len(p.Writes)+len(p.Locks)+len(p.Sequences) == 0 {
 		return
 	}
-	asks := o.locks && o.keys
-	if !p.BackendPID { // notePIDs judges one that may be looking for itself
+	asks := o.locks && o.keys || o.beyondSelf
+	if !p.BackendPID { // or else it may be looking for itself, and notePIDs judges what it does with the ids
 		if (p.SystemCatalog || p.Private) && seesPIDs(tree) {
 			p.SystemCatalog, p.State.ReadsCatalog, asks = true, true, true
 		}

@@ -16,40 +16,68 @@ import (
 
 var (
 	processView     = regexp.MustCompile(`\bpg_(locks|stat_(activity|ssl|gssapi|progress_\w+))\b`)
-	processFunction = regexp.MustCompile(`\bpg_(stat_get_(activity|backend_(pid|io|wal)|progress_info)|lock_status|\w*blocking_pids|(cancel|terminate)_backend)\b`)
+	processFunction = regexp.MustCompile(`\bpg_(stat_get_(activity|backend_(idset|pid|io|wal)|progress_info)|lock_status|\w*blocking_pids|(cancel|terminate)_backend)\b`)
 	quotedSelf      = regexp.MustCompile(`\b(where|and|or|on|not)[\s(]+(\w+\.)*pid\s*(=|<>|!=)\s*pg_backend_pid\(\)|count\(\*\)`)
 	quotedPID       = regexp.MustCompile(`\bpid\b|[*%]|json`)
 )
 
-// processQuery is a SELECT that has some of those views in its own FROM.
+// processQuery is a query that has some of those views in its own FROM. A write's FROM or USING stands as a SELECT.
 type processQuery struct {
 	*pg.SelectStmt
-	names      []string   // of the views
-	conditions []*pg.Node // what AND, OR and NOT join, in its WHERE and its joins
-	renames    bool       // a column may be compared without being named
+	names      []string    // of the views
+	sessions   []string    // those of them that are pg_stat_activity
+	conditions []*pg.Node  // what AND, OR and NOT join, in its WHERE and its joins
+	ties       [][2]string // each row of the first has the pid of the second, where "" is its own process
+	renames    bool        // a column may be compared without being named
 }
 
 func processQueries(tree *pg.Node) (queries []processQuery) {
-	for _, query := range Find[*pg.SelectStmt](tree) {
-		q := processQuery{SelectStmt: query}
-		if q.from(query.FromClause...); q.names != nil {
-			q.where(query.WhereClause)
+	Walk(tree, func(m message) bool {
+		q := processQuery{SelectStmt: asQuery(m)}
+		if q.from(q.GetFromClause()...); q.names != nil {
+			q.where(q.WhereClause)
+			q.tie(q.WhereClause, q.names)
 			queries = append(queries, q)
 		}
-	}
+		return true
+	})
 	return queries
+}
+
+func asQuery(m message) *pg.SelectStmt {
+	switch n := m.(type) {
+	case *pg.SelectStmt:
+		return n
+	case *pg.UpdateStmt:
+		return &pg.SelectStmt{FromClause: n.FromClause, WhereClause: n.WhereClause, TargetList: slices.Concat(n.TargetList, n.ReturningList)}
+	case *pg.DeleteStmt:
+		return &pg.SelectStmt{FromClause: n.UsingClause, WhereClause: n.WhereClause, TargetList: n.ReturningList}
+	case *pg.MergeStmt:
+		return &pg.SelectStmt{FromClause: []*pg.Node{n.SourceRelation}, TargetList: append([]*pg.Node{n.JoinCondition}, n.MergeWhenClauses...)}
+	}
+	return nil
 }
 
 func (q *processQuery) from(items ...*pg.Node) {
 	for _, item := range items {
 		if view := item.GetRangeVar(); processView.MatchString(view.GetRelname()) {
 			q.names, q.renames = append(q.names, cmp.Or(view.Alias.GetAliasname(), view.Relname)), q.renames || view.Alias.GetColnames() != nil
+			if view.Relname == activityView {
+				q.sessions = append(q.sessions, q.names[len(q.names)-1])
+			}
 		} else if join := item.GetJoinExpr(); join != nil {
-			q.from(join.Larg, join.Rarg)
+			first := len(q.names)
+			q.from(join.Larg)
+			second := len(q.names)
+			q.from(join.Rarg)
 			q.where(join.Quals)
+			filtered := map[pg.JoinType][]string{pg.JoinType_JOIN_INNER: q.names[first:], pg.JoinType_JOIN_LEFT: q.names[second:], pg.JoinType_JOIN_RIGHT: q.names[first:second]}[join.Jointype]
+			q.tie(join.Quals, filtered)
 			byPID := join.IsNatural || slices.ContainsFunc(join.UsingClause, func(n *pg.Node) bool { return n.GetString_().GetSval() == "pid" })
 			ofViews := processView.MatchString(join.Larg.GetRangeVar().GetRelname()) && processView.MatchString(join.Rarg.GetRangeVar().GetRelname())
-			q.renames = q.renames || byPID && !ofViews
+			if q.renames = q.renames || byPID && !ofViews; byPID && ofViews {
+				q.ties = append(q.ties, [2]string{q.names[first], q.names[second]}, [2]string{q.names[second], q.names[first]})
+			}
 		}
 	}
 }
@@ -59,6 +87,57 @@ func (q *processQuery) where(condition *pg.Node) {
 		q.where(part)
 	}
 	q.conditions = append(q.conditions, condition)
+}
+
+// tie notes the ids that a condition makes equal, for the views whose rows it filters.
+func (q *processQuery) tie(condition *pg.Node, filtered []string) {
+	if and := condition.GetBoolExpr(); and.GetBoolop() == pg.BoolExprType_AND_EXPR {
+		for _, part := range and.Args {
+			q.tie(part, filtered)
+		}
+	}
+	e := condition.GetAExpr()
+	if e.GetKind() != pg.A_Expr_Kind_AEXPR_OP || e.Name[0].GetString_().GetSval() != "=" {
+		return
+	}
+	owners := func(n *pg.Node) []string {
+		switch view, column := SplitName(n.GetColumnRef().GetFields()); {
+		case isOwnPID(n):
+			return []string{""}
+		case column != "pid":
+			return nil
+		case view == "": // only one has the column, unless they are joined by it
+			return q.names
+		default:
+			return []string{view}
+		}
+	}
+	for _, sides := range [][2]*pg.Node{{e.Lexpr, e.Rexpr}, {e.Rexpr, e.Lexpr}} {
+		for _, view := range owners(sides[0]) {
+			if other := owners(sides[1]); other != nil && slices.Contains(filtered, view) {
+				q.ties = append(q.ties, [2]string{view, other[0]})
+			}
+		}
+	}
+}
+
+// findsOthers says whether a query may depend on which other sessions there are. One that only gives the states in the databases names none.
+func (q processQuery) findsOthers() bool {
+	own := map[string]bool{"": true}
+	for range q.names {
+		for _, tie := range q.ties {
+			own[tie[0]] = own[tie[0]] || own[tie[1]]
+		}
+	}
+	if !slices.ContainsFunc(q.sessions, func(name string) bool { return !own[name] }) {
+		return false
+	}
+	tellsApart := func(n *pg.ColumnRef) bool {
+		_, name := SplitName(n.Fields)
+		return name != "state" && name != "datname"
+	}
+	return q.TargetList == nil || slices.ContainsFunc(q.TargetList, func(n *pg.Node) bool { return Find[*pg.ColumnRef](n) == nil }) ||
+		slices.ContainsFunc(Find[*pg.ColumnRef](q.SelectStmt), tellsApart)
 }
 
 // hasPID says whether a column, or a whole row, may have an id of the views.

@@ -3,6 +3,7 @@ package analyze
 import (
 	"cmp"
 	"regexp"
+	"slices"
 	"strings"
 
 	"cleave/internal/sql/catalog"
@@ -13,13 +14,13 @@ var (
 	quotedUpdate  = regexp.MustCompile(`(?i)\bfor\s+update\b`)
 	quotedRowLock = regexp.MustCompile(`(?is)\bfor\s+((no\s+key\s+)?update|share)\b|\bdo\s+update\b.*\bwhere\b`)
 	quotedMaking  = regexp.MustCompile(`(?is)\bexplain\b.*\banaly[sz]e\b.*\bcreate\s+(unlogged\s+)?(table|materialized)\b`)
-	quotedAnalyze = regexp.MustCompile(`(?i)(^|['$;])\s*analy[sz]e\b`)
 	quotedNotify  = regexp.MustCompile(`(?i)\b(pg_)?notify\b`)
 
 	quotedStatement = regexp.MustCompile(`(?i)(?:^|['$;])\s*(?:explain\b[^;']*?|create\b[^;']*?\bas\s+)?\b(?:execute|deallocate(?:\s+prepare)?|prepare)\s+` +
 		`(?:all\b|("[^"]+"|\w*))|pg_prepared_statements`)
 	quotedCursor      = regexp.MustCompile(`(?i)['$;]\s*(fetch|move|close)\s|\bcurrent\s+of\b`)
 	quotedLargeObject = regexp.MustCompile(`(?i)\bpg_(largeobject|logical_emit_message)`)
+	quotedInspector   = regexp.MustCompile(`(?i)\b(` + strings.Join(inspectors, "|") + `)\b`)
 	catchesNoCursor   = regexp.MustCompile(`(?i)\binvalid_cursor_name\b|'34000'`)
 )
 
@@ -29,8 +30,17 @@ func QuotesLock(text string) bool { return quotedLock.MatchString(text) }
 // QuotesRowLock does the same for a lock that keeps a row from being updated, and may leave it unchanged.
 func QuotesRowLock(text string) bool { return quotedRowLock.MatchString(text) }
 
-// QuotesAnalyze does the same for ANALYZE.
-func QuotesAnalyze(text string) bool { return quotedAnalyze.MatchString(text) }
+// QuotedFact returns the State.HiddenFact that such a text speaks of. A store refuses the others by itself, since a function gives them.
+func QuotedFact(text string) (fact string) {
+	for _, word := range words.FindAllString(strings.ToLower(text), -1) {
+		if slices.Contains(ClassStatistics, word) || IsStatisticsView(word) {
+			return word
+		} else if isPopulated(word) {
+			fact = Populated
+		}
+	}
+	return fact
+}
 
 // QuotesNotify does the same for NOTIFY.
 func QuotesNotify(text string) bool { return quotedNotify.MatchString(text) }
@@ -68,13 +78,14 @@ func (a *analysis) quoted(b body) {
 	}
 	for _, text := range b.strings {
 		a.plan.HiddenLock = a.plan.HiddenLock || b.opaque && QuotesLock(text)
-		a.plan.State.HidesAnalyze = a.plan.State.HidesAnalyze || b.opaque && QuotesAnalyze(text)
 		a.plan.State.MakesUnseen = a.plan.State.MakesUnseen || b.opaque && QuotesMaking(text)
 		a.plan.State.HidesRowLock = a.plan.State.HidesRowLock || b.opaque && QuotesRowLock(text)
 		a.plan.Notifies = a.plan.Notifies || b.opaque && QuotesNotify(text)
 		a.plan.LargeObjects = a.plan.LargeObjects || b.opaque && quotedLargeObject.MatchString(text)
 		if b.opaque {
 			a.hidesTimings(QuotedTimings(text))
+			a.hidesFact(QuotedFact(text))
+			a.plan.State.Inspects = cmp.Or(a.plan.State.Inspects, quotedInspector.FindString(text))
 			a.plan.State.HiddenPages = cmp.Or(a.plan.State.HiddenPages, quotedPages.FindString(text))
 			a.plan.State.Statements = append(a.plan.State.Statements, QuotedStatements(text)...)
 		}

@@ -53,7 +53,6 @@ type State struct {
 	Handles       bool // one of those may catch an error
 	Volatile      bool // it calls a volatile function
 	Sorted        bool // it may make a value that sorts by when it was made, such as a uuidv7
-	HidesAnalyze  bool // its dynamic SQL may run ANALYZE
 	HidesRowLock  bool // its dynamic SQL may lock a row
 	Lastval       bool // it calls lastval, or may do so in dynamic SQL
 	HidesLack     bool // it may catch the error that currval or lastval raises for a value that is not defined
@@ -90,6 +89,7 @@ type State struct {
 	AsksIfWrote   bool   // it asks for its transaction's id only if that has one
 	Facts         bool   // its own text may ask for sizes, statistics, processes, prepared statements or where settings came from
 	HiddenFact    string // a size or statistic that a function or view asks for, of tables that are not known
+	Inspects      string // a built-in function that it calls, and that tells how a value is stored
 	HidesSource   bool   // it may read where settings came from, through a function or view
 	UsesPages     bool   // it calls a function on the pages or statistics of a relation that it names
 	HiddenPages   string // such a function, whose relation is not known
@@ -98,12 +98,24 @@ type State struct {
 // Any says whether the statement has to do with any of it, other than by a call, or a policy's or view's read of a setting.
 func (s State) Any() bool {
 	s.AsksServer, s.AsksSetting, s.Calls, s.Handles, s.Sorted, s.Volatile = false, false, false, false, false, false
-	s.Assignments, s.Timings = nil, nil
+	s.Assignments, s.Timings, s.Inspects = nil, nil, ""
 	return !reflect.ValueOf(&s).Elem().IsZero()
 }
 
 // Populated is the HiddenFact that says whether a materialized view is filled.
 const Populated = "ispopulated"
+
+func isPopulated(column string) bool { return column == Populated || column == "relispopulated" }
+
+// hidesFact lets any other fact outweigh Populated, which is refused less often.
+func (a *analysis) hidesFact(fact string) {
+	if l := &a.plan.State; fact != "" && (l.HiddenFact == "" || l.HiddenFact == Populated) {
+		l.HiddenFact = fact
+	}
+}
+
+// inspectors tell how a value is stored.
+var inspectors = []string{"pg_column_size", "pg_column_compression", "pg_column_toast_chunk_id"}
 
 // ClassStatistics are the columns of pg_class that only a table's owner keeps.
 var ClassStatistics = []string{"reltuples", "relpages", "relallvisible", "relallfrozen"}
@@ -135,13 +147,14 @@ func (a *analysis) stateInExpression(s scope, m message) {
 		if slices.Contains(ClassStatistics, name) && !s.own {
 			a.plan.State.HiddenFact = name
 		}
-		if (name == Populated || name == "relispopulated") && (!s.own || s.stored) && a.plan.State.HiddenFact == "" {
-			a.plan.State.HiddenFact = Populated
+		if isPopulated(name) && (!s.own || s.stored) {
+			a.hidesFact(Populated)
 		}
 		if a.plan.State.RowPlace = a.plan.State.RowPlace || name == "ctid"; len(n.Fields) > 1 {
 			a.fieldCall(s, row, name, nil)
 		}
 	case *pg.A_Const:
+		a.others.keys = a.others.keys || !s.own && n.GetSval().GetSval() == "advisory"
 		a.plan.Time.Words = a.plan.Time.Words || s.own && HasTimeWord(n.GetSval().GetSval())
 	case *pg.A_Indirection:
 		for _, step := range n.Indirection {
@@ -177,6 +190,9 @@ func (a *analysis) stateInFunction(f *catalog.Function) {
 		l.AsksAddress = l.AsksAddress || f.Name == "inet_client_addr" || f.Name == "inet_client_port"
 		l.AsksServer = l.AsksServer || ofServer.MatchString(f.Name)
 		l.AsksQuery = l.AsksQuery || f.Name == "current_query"
+		if slices.Contains(inspectors, f.Name) {
+			l.Inspects = f.Name
+		}
 	case f.Extension == "pg_trgm" && f.Name == "set_limit":
 		a.plan.SessionState = true
 	case f.Language == "plpgsql":
@@ -216,6 +232,7 @@ func (a *analysis) stateInStatement(tree *pg.Node) {
 	}
 	l.Facts = l.Facts || a.readsSettings && a.plan.Kind != DDL && (mayRead(tree, "source") || mayRead(tree, "reset_val"))
 	l.HidesSource = a.hidesSettings && (a.namesSource || a.passesSource && mayRead(tree, "source")) && a.plan.Kind != DDL
+	a.others.noteStatements(tree)
 	a.judgeOthers(tree)
 	l.SetsLocally = a.onlySetsLocally(tree.GetSelectStmt())
 	l.Folds = l.Folds || a.folds()
@@ -270,7 +287,11 @@ func (a *analysis) stateInCall(s scope, function string, first *pg.Node) {
 		a.readsSetting(name)
 		l.AsksIsolation = l.AsksIsolation || strings.EqualFold(name, "transaction_isolation")
 		l.ComputesRead = l.ComputesRead || !ok && first != nil
-	case "pg_database_size", "pg_cancel_backend", "pg_terminate_backend":
+	case "pg_database_size", "pg_tablespace_size":
+		if l.Facts = l.Facts || own; !own {
+			a.hidesFact(function)
+		}
+	case "pg_cancel_backend", "pg_terminate_backend":
 		l.Facts = l.Facts || own
 	default:
 		if IsRelationFact(function) {

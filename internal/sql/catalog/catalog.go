@@ -20,6 +20,7 @@ type Catalog struct {
 	AsksClient  bool           // stored code may call inet_client_addr, inet_client_port or current_query
 	Notifies    bool           // a function of the application's may send a notification
 	TakesLocks  bool           // a function of the application's may take an advisory lock
+	LocksTables bool           // one may run LOCK
 
 	DriftedTypes []string // that some store defines otherwise, by name
 

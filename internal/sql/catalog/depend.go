@@ -32,8 +32,9 @@ var (
 var AsksClient = regexp.MustCompile(`(?i)inet_client_|current_query`)
 
 var (
-	advisory = regexp.MustCompile(`(?i)_advisory_`)
-	notifies = regexp.MustCompile(`(?i)\b(pg_)?notify\b`)
+	lockStatement = regexp.MustCompile(`(?im)(^|[;'$]|\b(begin|then|else|loop))\s*lock\s`)
+	advisory      = regexp.MustCompile(`(?i)_advisory_`)
+	notifies      = regexp.MustCompile(`(?i)\b(pg_)?notify\b`)
 )
 
 // ParsesByType says whether the function of that name may give a text to any type's input function.

@@ -231,6 +231,7 @@ func (l linker) linkFunctions() {
 		l.AsksClient = l.AsksClient || row.Schema != "pg_catalog" && AsksClient.MatchString(row.Source) // which has cleave's helpers too
 		l.Notifies = l.Notifies || notifies.MatchString(row.Source)
 		l.TakesLocks = l.TakesLocks || row.Schema != "pg_catalog" && row.Schema != "cleave" && advisory.MatchString(row.Source)
+		l.LocksTables = l.LocksTables || row.Schema != "pg_catalog" && row.Schema != "cleave" && lockStatement.MatchString(row.Source)
 	}
 	for _, row := range l.dump.Operators {
 		if f := l.functionByOID[row.Function]; f != nil {

@@ -56,7 +56,7 @@ func Rewrite(tree *pg.Node, path []string, cat *catalog.Catalog, from Sources) (
 		w.mentions[name] = true
 	}
 	analyze.NameResults(tree, func(n *pg.Node) string {
-		if name := builtin(n); name == "pg_database_size" || signals(name) || analyze.IsRelationFact(name) {
+		if name := builtin(n); name == "pg_database_size" || name == "pg_tablespace_size" || signals(name) || analyze.IsRelationFact(name) {
 			return name
 		}
 		return ""
@@ -107,6 +107,13 @@ func (w *rewriter) call(n *pg.Node) {
 		w.replace(n, sizes, `(SELECT %[1]s + coalesce(pg_catalog.sum(size::int8), 0)::int8
 			FROM pg_catalog.jsonb_array_elements_text(%[3]s) size, pg_catalog.pg_database d_
 			WHERE d_.datname = pg_catalog.current_database() AND (%[2]s)::text IN (d_.datname::text, d_.oid::text))`)
+	case name == "pg_tablespace_size": // which the stores know by one name
+		sizes := w.gather(w.Owners(`SELECT coalesce(pg_catalog.jsonb_agg(pg_catalog.jsonb_build_array(spcname, pg_catalog.pg_table_size(r))), '[]')
+			FROM cleave.relations_of($1) r JOIN pg_catalog.pg_class c ON c.oid = r, pg_catalog.pg_database d, pg_catalog.pg_tablespace t
+			WHERE relkind <> 't' AND datname = pg_catalog.current_database() AND t.oid = coalesce(nullif(reltablespace, 0), dattablespace)`, nil))
+		w.replace(n, sizes, `(%[1]s + (SELECT coalesce(pg_catalog.sum((size_ ->> 1)::int8), 0)::int8
+			FROM pg_catalog.jsonb_array_elements(%[3]s) size_, (SELECT oid, spcname FROM pg_catalog.pg_tablespace) t_ (id_, name_)
+			WHERE name_ = size_ ->> 0 AND (%[2]s)::text IN (name_::text, id_::text)))`)
 	case analyze.IsRelationFact(name):
 		w.relationFact(n, name)
 	}

@@ -189,6 +189,8 @@ BEGIN
         RETURN true; -- a copy's index may call a function that reads another copy
     ELSIF child IS NOT NULL THEN -- a router validates a key between stores, and the child's owner any other
         RETURN cleave.is_broadcast() OR cleave.is_router() AND NOT (SELECT cleave.owns(group_id) FROM cleave.placements WHERE relation = to_regclass(child));
+    ELSIF statement ~* '(^|;)\s*analy[sz]e\M' AND cleave.is_router() AND NOT cleave.has_altered() THEN
+        RETURN false; -- no other store would repeat it
     END IF;
     RETURN statement !~* '(^|;)(?!\s*($|;|(alter|create|drop|comment|grant|revoke|reindex|truncate|cluster|analy[sz]e)\M))|\mselect\M|\mas\M.*\m(table|execute|with)\M';
 END $$;

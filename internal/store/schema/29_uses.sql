@@ -5,8 +5,9 @@ CREATE VIEW cleave.unsealed_uses AS
 SELECT relation, sum(uses)::bigint AS uses FROM (
     SELECT seqrelid, pg_stat_get_xact_blocks_fetched(seqrelid) FROM pg_sequence
     UNION ALL
-    SELECT stxrelid, pg_stat_get_xact_numscans(stxrelid) + CASE WHEN current_setting('cleave.counts_locks', true) = 'true'
-        THEN cardinality(array_positions(ARRAY(SELECT relation FROM pg_locks WHERE pid = pg_backend_pid()), stxrelid)) ELSE 0 END
+    SELECT stxrelid, pg_stat_get_xact_numscans(stxrelid) + cardinality(array_positions(ARRAY(SELECT relation FROM pg_locks WHERE pid = pg_backend_pid()
+        AND current_setting('cleave.counts_locks', true) IN ('strong', 'all')
+        AND (mode NOT IN ('AccessShareLock', 'RowShareLock', 'RowExclusiveLock', 'SIReadLock') OR current_setting('cleave.counts_locks', true) = 'all')), stxrelid))
     FROM pg_statistic_ext WHERE stxnamespace = 'cleave'::regnamespace AND NOT starts_with(stxname, 'sequence_')
     UNION ALL
     SELECT 'pg_largeobject'::regclass, pg_stat_get_xact_numscans('pg_largeobject_metadata_oid_index'::regclass)
@@ -16,20 +17,25 @@ SELECT relation, sum(uses)::bigint AS uses FROM (
     FROM pg_extension, unnest(extconfig) t WHERE extname <> 'postgis'
 ) u (relation, uses) WHERE uses > 0 GROUP BY 1;
 
--- Locks cost far more to count than the rest.
-CREATE FUNCTION cleave.count_uses(token text, locks boolean) RETURNS void LANGUAGE plpgsql SECURITY DEFINER
+-- Takes which locks to count: none, strong or all. They cost far more to count than the rest, and a look at a table's definition takes a weak one too.
+CREATE FUNCTION cleave.count_uses(token text, locks text) RETURNS void LANGUAGE plpgsql SECURITY DEFINER
 SET search_path = pg_catalog, pg_temp SET jit = off AS $$
 BEGIN
-    PERFORM cleave.require_token(token), cleave.count_reads(token), set_config('cleave.counts_locks', locks::text, true);
+    PERFORM cleave.require_token(token), cleave.count_reads(token), set_config('cleave.counts_locks', locks, true);
     IF NOT current_setting('track_counts')::boolean THEN
         RAISE feature_not_supported USING MESSAGE = 'cleave cannot see which sequences dynamic SQL uses while track_counts is off';
     END IF;
     PERFORM set_config('cleave.uses', (SELECT coalesce(jsonb_object_agg(relation, uses), '{}')::text FROM cleave.unsealed_uses), true);
 END $$;
 
--- Says whether the running statement has itself changed a relation's definition, for which PostgreSQL reads it.
+-- Says whether the running statement has run DDL.
+CREATE FUNCTION cleave.has_altered() RETURNS boolean LANGUAGE sql STABLE SET search_path = pg_catalog, pg_temp AS $$
+    SELECT cleave.is_broadcast() OR EXISTS (SELECT FROM cleave.hidden_ddl)
+$$;
+
+-- Says whether it has itself changed a relation's definition, for which PostgreSQL reads it.
 CREATE FUNCTION cleave.is_being_altered(rel oid) RETURNS boolean LANGUAGE sql SET search_path = pg_catalog, pg_temp AS $$
-    SELECT (cleave.is_broadcast() OR EXISTS (SELECT FROM cleave.hidden_ddl)) AND EXISTS (
+    SELECT cleave.has_altered() AND EXISTS (
         SELECT FROM pg_locks WHERE pid = pg_backend_pid() AND relation = rel AND mode NOT IN ('AccessShareLock', 'RowShareLock', 'RowExclusiveLock', 'SIReadLock'))
 $$;
 
@@ -56,4 +62,4 @@ BEGIN
     END LOOP;
 END $$;
 
-REVOKE ALL ON FUNCTION cleave.is_being_altered FROM PUBLIC;
+REVOKE ALL ON FUNCTION cleave.has_altered, cleave.is_being_altered FROM PUBLIC;

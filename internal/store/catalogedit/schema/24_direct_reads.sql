@@ -30,7 +30,7 @@ BEGIN
     FROM pg_am a JOIN pg_proc p ON p.oid = amhandler JOIN pg_language l ON l.oid = prolang WHERE a.oid = method;
     INSERT INTO pg_am SELECT coalesce(min(guard)::int, 9994) - 1, 'cleave_guard_' || method, ('cleave_own_handler_' || method)::regproc, 't' FROM cleave.guard_methods
     HAVING bool_or(original = method) IS NOT TRUE;
-    PERFORM cleave.guard_sizes();
+    PERFORM cleave.guard_sizes(), cleave.guard_dynamic_reads();
 END $$;
 
 CREATE FUNCTION cleave.provide_guard_methods(tables oid[]) RETURNS void LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
@@ -251,7 +251,7 @@ END $$;
 -- Comes after an upgrade.
 CREATE FUNCTION cleave.renew_direct_guards() RETURNS void LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
 BEGIN
-    PERFORM cleave.guard_sizes(), cleave.set_tripwire() FROM cleave.guard_methods LIMIT 1;
+    PERFORM cleave.guard_sizes(), cleave.guard_dynamic_reads(), cleave.set_tripwire() FROM cleave.guard_methods LIMIT 1;
     PERFORM cleave.guard_last_values() WHERE cleave.has_body('pg_sequence_last_value(regclass)');
 END $$;
 

@@ -34,10 +34,18 @@ BEGIN
         PERFORM cleave.add_helpers(format($ddl$
             CREATE OR REPLACE FUNCTION pg_catalog.cleave_%1$s(%2$s) RETURNS bigint LANGUAGE internal STRICT PARALLEL SAFE AS %1$L;
             CREATE OR REPLACE FUNCTION pg_catalog.cleave_unopened_%1$s(%2$s) RETURNS bigint LANGUAGE plpgsql STRICT PARALLEL SAFE AS $body$
+            DECLARE
+                stack pg_catalog.text;
             BEGIN
-                IF pg_catalog.current_setting('cleave.pooled', true) IS NOT NULL OR pg_catalog.to_regnamespace('cleave') IS NULL
-                    OR pg_catalog.current_setting('application_name') OPERATOR(pg_catalog.~) '^cleave( |$)'
-                THEN
+                IF pg_catalog.to_regnamespace('cleave') IS NULL THEN
+                    RETURN pg_catalog.cleave_%1$s(%3$s);
+                ELSIF pg_catalog.current_setting('cleave.pooled', true) IS NOT NULL THEN
+                    GET DIAGNOSTICS stack = PG_CONTEXT;
+                    IF stack OPERATOR(pg_catalog.~) 'EXECUTE|OPEN|RETURN QUERY' THEN
+                        RETURN cleave.admit_statistics(cleave.call_stack(), $1) OPERATOR(pg_catalog.+) pg_catalog.cleave_%1$s(%3$s);
+                    END IF;
+                    RETURN pg_catalog.cleave_%1$s(%3$s);
+                ELSIF pg_catalog.current_setting('application_name') OPERATOR(pg_catalog.~) '^cleave( |$)' THEN
                     RETURN pg_catalog.cleave_%1$s(%3$s);
                 END IF;
                 RETURN coalesce(cleave.size_of_files(%1$L, %3$s), pg_catalog.cleave_%1$s(%3$s));

@@ -1,0 +1,1 @@
+DROP FUNCTION IF EXISTS cleave.count_uses(text, boolean);
