@@ -1,6 +1,6 @@
 # The last release tag; without one, the commit's time and hash, which sort in order.
 VERSION ?= $(shell git describe --tags --match 'v[0-9]*' --dirty 2>/dev/null || \
-	TZ=UTC git log -1 --date=format-local:%Y%m%d%H%M --format=v0.5.0~%cd.%h 2>/dev/null || echo v0.5.0~dev)
+	TZ=UTC git log -1 --date=format-local:%Y%m%d%H%M --format=v0.6.0~%cd.%h 2>/dev/null || echo v0.6.0~dev)
 LDFLAGS := -X cleave/internal/serve.Version=$(VERSION)
 
 # Runs a command with PostgreSQL's programs at hand, installing them if need be.

@@ -2,6 +2,129 @@
 
 These are the notes of the releases before the one in [the changelog](../CHANGELOG.md). To upgrade from an older one, follow their steps too.
 
+## 0.5.0 (commit 6b39bc2)
+
+This release fixes [bugs that could damage data and backups](#damage-that-040-could-do). It reads version 1 of the cluster file, and upgrades stores from formats 1-9 to format 10, in mid-move too.
+
+### To upgrade from 0.4.0 (commit 43e2907)
+
+1. Take a `cleave backup` with the old version, and see that it restores. It is the only way back. Finish no move first: its old copy may have rows that a flip has lost.
+2. Go through [what breaks](#what-breaks), and change what concerns you.
+3. With every store up, restart all routers, coordinators and movers [together](../docs/deploy.md#upgrade). Applications are cut off meanwhile. Each copy is verified again before it can take over.
+4. Restart the nodes and control members one at a time.
+5. Take a new backup and a new restore point, and look for [earlier damage](#damage-that-040-could-do).
+
+From an older release, also follow the notes of those since, below. Restore points of 0.4.0 still restore, but no longer expire:
+remove the repository's folder `cleave` once their backups have.
+
+### What breaks
+
+Each refusal is a clear error, and applies nothing.
+
+**In a sale**, these are [no longer batched](../docs/hot-rows.md#what-is-deferred), so they are as slow as a checkout that locks its stock.
+
+| Now slower | Do this |
+| --- | --- |
+| A table in a publication, or in a store with a logical slot of another plugin than `pgoutput` | Keep a sale's tables out of feeds. |
+| A checkout that is shown an id between two hot updates | Update all the rows first. |
+| Your own operators, casts and domains with code; a cast from text to a time; a `NOT VALID` foreign key; partitions with their own indexes or constraints | `cleave check` names each, and the change. |
+| Others wait for an open order that has been shown an id, as in PostgreSQL. It used to fail after 1 s. | Set `idle_in_transaction_session_timeout`. |
+| `CLEAVE_EXPERIMENT_LOANS` is gone, with the metrics of loans and allotments. | Take them out of your settings and alerts. |
+
+**In applications**
+
+| Now refused or changed | Do this |
+| --- | --- |
+| Each transaction block holds a connection to the first store, if a default or stored code there has `CURRENT_TIMESTAMP`. [An unforeseen need](../docs/sessions.md#time) of a store's time gets `40001` once, however quick the transaction. | Write `now()`. |
+| A cascade between stores that a statement trigger would see as several statements | Put the tables in one group, or use a row trigger. |
+| A deferred trigger that mends what a deferred key between stores would find | Write the row before the commit. |
+| An earlier transaction's `currval`, or a look for a temporary table, in the trigger of a cascade between stores | Put the tables in one group. |
+| The first `FETCH` of a cursor across stores, if a role, format or setting that it reads has changed since `DECLARE` | Set it first. |
+| Reading across stores a `seg`, or an `xml` or `tsquery` inside a row, whose text would read back as another value | Cast it to `text`. |
+| A lone read across stores whose volatile functions read tables fetches more, and may pass 128 MiB. | Mark the function `STABLE`, or use `REPEATABLE READ`. |
+| `*` over a view or function that passes on `pg_settings.source` or `reset_val` | Name the other columns. |
+| `REFRESH` of a view over two stores that may change the session, or calls a function of a role that lacks the login's rights | Log in as the view's owner. |
+| Dynamic SQL that computes a column's name keeps its table from being batched, or [is refused](../docs/sql.md#xmin). | List the table in `row_versions`. |
+| A moved table's code that passes `pg_backend_pid()` on to `pg_stat_activity` or `pg_locks` | Call it in that query itself. |
+| A PL/pgSQL name such as `current_date`, where cleave cannot tell it from the keyword | Put it in double quotes. |
+| `pg_logical_emit_message` always writes to the first store, and a table whose code calls it cannot move. | Keep its reader's slot there. |
+| A function's `SET CONSTRAINTS` that would retime a table in another store, or after which a deferred trigger fires a deferrable one | Send it by itself. |
+| A function that removes a parent whose `AFTER` trigger changes a setting which the child's trigger reads in another store | Send the delete by itself. |
+| A column under `GROUP BY` the key of a table with heirs, across stores | Add it to `GROUP BY`. |
+| `pg_settings.source` of a setting that a function may have given its first value | Send `SET` or `RESET` for it. |
+| A session ends with `57P02` if functions changed one setting in one store, and may have changed it back in another. | Use `SET`. |
+| A held cursor, or a procedure that commits, whose dynamic SQL is computed or comes from a row, in a store that has had a sale | List the batched tables in `row_versions`. |
+| A write of a moved table that looks for other sessions in `pg_locks` or `pg_stat_activity`; `pg_column_size` of a fetched column; `ANALYZE` of a moved table in dynamic SQL | Send that part by itself. |
+| Large objects beside another store's tables, at `SERIALIZABLE` | Use `REPEATABLE READ`. |
+| A direct read of a moving sequence gets `CL001` during a flip. | Use a router. |
+| `cleave.barrier = off` has no effect. | Take it out. |
+| A query of several rows waits for a cut, beside steady cross-store commits on its table. | Allow for two more round trips. |
+| `TRUNCATE` of a published table whose child is in another store | Use `DELETE`. |
+| `pg_current_wal_lsn` and the functions on slots run in the first store, unless the statement names a moved table. | Connect to the other store for its own. |
+| Under `FORCE ROW LEVEL SECURITY`, a key between stores that would run the application's code of an index, a check or a cascade, where other owners' policies bind the table's owner | Make those functions `SECURITY DEFINER`, and change the children first. |
+| With `cleave.standby`, only a read that is a whole transaction goes to a standby, and seldom beside steady writes. | Leave the primary room for those reads. |
+
+**For operators**
+
+| Now refused or changed | Do this |
+| --- | --- |
+| A router applies an external first store's `pg_hba.conf` to its client's address too. | Before the upgrade, have that file admit the applications' machines by a password. |
+| `cleave check` blocks more: traffic that would be refused, another version of an extension, and moves that would take a third of a store's connections. | Follow its advice. |
+| The line that `--carry-feeds` advises ends with a `DO` block, and a flip waits until each slot of the last one has a reader. | Run the whole line. Drop slots that have no reader. |
+| A flip, a backup or `reconcile` stops if the stores differ in a sequence's logging, or in the privileges of PostgreSQL's or an extension's objects. | Make them agree. |
+| `/metrics` no longer takes the dashboard's password. | Give Prometheus the one that `cleave dashboard` prints for it. |
+| A subscription commits synchronously. One that lists another store's table is refused, and the upgrade disables it. | Subscribe in [the owner](../docs/feeds.md). Disable it before a flip. |
+| Publishing a follower's table on a direct connection | Use `--carry-feeds`, or publish after the flip. |
+| DDL that puts a moved table in a schema that the first store publishes | Carry that feed first. |
+| A flip after which an event trigger would miss a view's refreshes | Give the trigger a list of tags, or add `--force`. |
+| A `flip --carry-feeds` that is waiting at the upgrade | Ask again. |
+| `feeds` and `--carry-feeds` fail if a slot was lost. In their JSON, a feed with `dropped` is not known to be whole. | Copy its tables afresh, and run `cleave feeds G --forget`. |
+| `finish` and `abort` while the other store is down, after a forced flip or of a move that 0.4.0 began | Bring it back, or add `--force`. |
+| With `wal_level = logical`, each managed standby restarts once, and drops its own logical slots. | Read feeds [through a router](../docs/feeds.md). |
+| A materialized view whose owner is not in a group's role stays behind when the group moves. | Give it to that role. |
+| A stopping primary with unlogged tables waits for its shutdown without limit. | Give your own systemd unit an hour to stop. |
+| `syslog` in `log_destination`, in a store of several nodes, which never reached it | Take it out. |
+| A backup's restore can stop, as `pg_dump`'s does, at a function with no `search_path` that uses a name which several schemas have, or none on the default path. | Give the function a `search_path`. |
+| `restore-point list` leaves out points that cannot be restored, and names them on standard error. | Take a new one. |
+| The SQL that removes cleave has changed. | Run [the new text](../docs/runbook.md), outside a transaction block. |
+| Direct DDL while `event_triggers` is off | Set `session_replication_role` to `replica` instead. |
+| Answers of dynamic SQL wait in the router's `TMPDIR` beyond 4 MB. | Leave room there. |
+
+### Damage that 0.4.0 could do
+
+Earlier releases could do much of it too. `journal/bugs` has each cause. The rows on a sale concern the tables that a store lists as `batched` in `cleave.xmin_claims`.
+
+| Where | What could happen | How to check |
+| --- | --- | --- |
+| A flip or reversal | Rows were lost, if a migration ran as a table's copy ended or during the flip. Rows with no key were doubled after a new `tsquery` or `xml` column with a default. `DEFAULT 'now'` changed its value. | While the move is reversible, `cleave verify` names the rows; do not add `--repair`. After `finish`, compare with a backup. |
+| An `UPDATE` by key | It was applied twice, if it matched several rows: under a nondeterministic collation, or just behind a migration that widened the key. | Check counters that were updated so. |
+| Restore points | They did not restore after a failover, a replaced disk, or a store that was taken out and added again. | `cleave restore-point list` names those behind a gap. Trust no old point of a store's second life. |
+| A restored `cleave backup` | Generated columns, views, policies, triggers and indexes were wrong if two schemas had an object of one name. It lacked later stores' large objects and publications, and user mappings' options. | Compare `pg_dump --schema-only`, and those values, with the source. |
+| Rights | A role that could create a function could run it as cleave's superuser or another team, by a view's update, a refresh, a batch or a restore. The owner of a table with `FORCE ROW LEVEL SECURITY` could pass other tables' policies. | Look for unexpected superusers and grants, and [rotate the secret](../docs/deploy.md). Drop `cleave_keys_*` roles where cleave was removed. |
+| Row security | A join across stores showed or stored another tenant's rows, if a policy called an `IMMUTABLE` function that reads a setting. | Look for such policies. |
+| A subscription | It lost all changes to a table that had moved, and its last rows at each failover. | Compare its tables with the publisher's. |
+| Carried feeds | A reader lacked events after a failover, a switchover or a second flip, or got columns and rows that had been withdrawn. Messages of `pg_logical_emit_message` were lost, and so were the rows of a first copy that had not begun. | Compare subscribers with their tables, and `pg_publication_tables` in each store with what you mean to publish. |
+| A write that read another store | It stored `xml` without its declaration, a regrouped `tsquery`, the text `NULL` in arrays, too small totals by `citext`, or half of a direct client's commit. | Compare such copies with their sources. |
+| A write across stores | It deleted or missed rows if it named a `WITH` query twice, had a bare column under `NOT MATCHED BY SOURCE`, or used an enum or `citext` parameter twice. | Look for such statements, and compare with a backup. |
+| Clean-up jobs | A write of a moved table that asked `pg_stat_activity` or `pg_locks` took live workers for dead. | Look for such statements. |
+| Foreign keys | A cascade into a table with a `DO INSTEAD` rule left orphans. | Look for children with no parent. |
+| Sessions | `SET search_path TO local`, or any value that ends in that word, was undone. A role or setting that a function had set could be lost. | Look for writes to the wrong schema. |
+| A restore to a time | The time that `restore-point list` printed chose the point before. | Restore again by the point's name. |
+| An encrypted archive | A primary that was paused in a failover could spoil a segment. | Run `cleave pgbackrest NODE -- verify`. |
+| Extensions | A store was seeded with the default version, or without your changes to its functions, and could answer otherwise. | Compare `pg_extension` in the stores, and repeat such changes through a router. |
+| Roles | One that was dropped directly in the first store stayed in the others. What was granted to a built-in role, such as `pg_read_all_data`, did not hold there. | Compare `pg_roles` in the stores, and drop those directly. |
+| Triggers | Deferred ones ran too early, and statement and `TRUNCATE` triggers twice. Those of a cascade stored another session's `currval` or setting. A later `session_replication_role = replica` left orphans. | Check balances and audit rows, and look for children with no parent. |
+| A sale | An update lost its write of a key column, used the server's time zone or PostgreSQL's operator, or stored a renamed enum's other member. A cast's writes outlived `ROLLBACK`. | Compare with the application's record. |
+| A sale | Two rows got one id after `setval`. A dropped key made two rows one. A feed lacked updates, and had lines before their orders. | Look for duplicates in columns with no unique index, and check readers that count updates. |
+| Times | A transaction stored two values of `now()`, or a time in the wrong zone after a function's `RESET`. | Compare the times of rows that were written together. |
+| A clean stop | Unlogged tables were emptied beside a feed's reader. | Load them again. |
+
+### New
+
+- [Stores are added and taken out](../docs/deploy.md#add-or-take-out-a-store), and the secret is rotated, with no restart.
+- [Change feeds](../docs/feeds.md) that are read through a router outlast a failover.
+- [`cleave trial`](../docs/check.md) shows what a flip would slow. `cleave release` lets a team leave with its store.
+
 ## 0.4.0 (commit 43e2907)
 
 It reads version 1 of the cluster file, and upgrades stores from formats 1-5 to format 6, in mid-move too. It mends bugs, some of which lost or changed data.
