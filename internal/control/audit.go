@@ -22,6 +22,7 @@ func (c *Client) audit() Table[AuditEntry] { return NewTable[AuditEntry](c, "aud
 
 // Audit appends an entry, unless one with its ID is there. The log is ordered by arrival, not by time.
 func (c *Client) Audit(ctx context.Context, e AuditEntry) error {
+	e.Actor, e.Action, e.Outcome = Abridge(e.Actor), Abridge(e.Action), Abridge(e.Outcome)
 	if _, err := c.audit().Swap(ctx, e.ID, 0, e); !errors.Is(err, ErrConflict) {
 		return err
 	}

@@ -96,13 +96,19 @@ func (c *Client) do(ctx context.Context, call func(context.Context, *clientv3.Cl
 	}
 	ctx, cancel := context.WithTimeout(ctx, callTimeout)
 	defer cancel()
-	for {
+	for madeRoom := false; ; {
 		i := c.preferred.Load()
 		attempt, cancel := context.WithTimeout(clientv3.WithRequireLeader(ctx), attemptTimeout)
 		err := call(attempt, c.members[i])
 		cancel()
 		if err == nil || isTooLarge(err) {
 			return err
+		}
+		if errors.Is(err, rpctypes.ErrNoSpace) {
+			if madeRoom {
+				return ErrFull
+			}
+			madeRoom = c.makeRoom(ctx, c.members[i]) == nil
 		}
 		if !errors.Is(ctx.Err(), context.Canceled) {
 			c.preferred.CompareAndSwap(i, (i+1)%int32(len(c.members)))

@@ -9,6 +9,8 @@ import (
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
+	"go.etcd.io/etcd/api/v3/etcdserverpb"
+	"google.golang.org/grpc"
 
 	"cleave/internal/base/config"
 	"cleave/internal/base/secret"
@@ -50,6 +52,28 @@ func TestARecordThatIsTooLargeIsNoOutage(t *testing.T) {
 		require.Error(t, err)
 		require.NotErrorIs(t, err, control.ErrUnavailable)
 	}
+}
+
+func TestAnAuditEntryOfAnySizeIsKept(t *testing.T) {
+	_, client := start(t)
+	long := "first " + strings.Repeat("é\x01", 1<<20) + " last"
+	require.NoError(t, client.Audit(t.Context(), control.AuditEntry{ID: "a", Action: long, Outcome: long}))
+	entries, err := client.AuditLog(t.Context(), 0)
+	require.NoError(t, err)
+	require.Regexp(t, `(?s)^first .* last$`, entries[0].Outcome)
+	require.Equal(t, entries[0].Outcome, control.Abridge(entries[0].Outcome))
+}
+
+func TestWritesGoOnAfterTheQuotaHasBeenMet(t *testing.T) {
+	c, client := start(t)
+	etcd, err := control.Dial(c, c.Control[0].Addr)
+	require.NoError(t, err)
+	defer etcd.Close()
+	_, err = etcdserverpb.NewMaintenanceClient(etcd.ActiveConnection()).Alarm(t.Context(),
+		&etcdserverpb.AlarmRequest{Action: etcdserverpb.AlarmRequest_ACTIVATE, Alarm: etcdserverpb.AlarmType_NOSPACE, MemberID: 1}, grpc.WaitForReady(true))
+	require.NoError(t, err)
+	_, err = control.NewTable[string](client, "words", 1).Swap(t.Context(), "k", 0, "one")
+	require.NoError(t, err)
 }
 
 func TestConcurrentUpdatesAllCountAndAreWatched(t *testing.T) {

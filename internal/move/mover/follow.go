@@ -10,6 +10,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"cleave/internal/base/sleep"
+	"cleave/internal/control"
 	"cleave/internal/move/cutover"
 	"cleave/internal/move/replicate"
 	"cleave/internal/store"
@@ -99,7 +100,7 @@ func (l *leg) relay(ctx context.Context) error {
 func (l *leg) reportFaults(ctx context.Context, began Job) error {
 	for sleep.For(ctx, retryEvery) {
 		l.mu.Lock()
-		job, fault := l.job.Value, cmp.Or(l.stream.Progress().Fault, l.verifying.Fault())
+		job, fault := l.job.Value, control.Abridge(cmp.Or(l.stream.Progress().Fault, l.verifying.Fault()))
 		l.mu.Unlock()
 		var err error
 		switch {

@@ -77,8 +77,8 @@ func (l *Log) keep(e control.AuditEntry) error {
 	return os.Rename(name, name+".json")
 }
 
-// Deliver sends the spooled entries, oldest first.
-func (l *Log) Deliver(ctx context.Context) error {
+// Deliver sends the spooled entries, oldest first. One that cannot be read holds up no other.
+func (l *Log) Deliver(ctx context.Context) (unread error) {
 	files, _ := os.ReadDir(l.spool) // usually absent
 	for _, file := range files {
 		path := filepath.Join(l.spool, file.Name())
@@ -88,14 +88,15 @@ func (l *Log) Deliver(ctx context.Context) error {
 		}
 		var e control.AuditEntry
 		if err := errors.Join(err, json.Unmarshal(text, &e)); err != nil {
-			return fmt.Errorf("%s: %w", path, err)
+			unread = errors.Join(unread, fmt.Errorf("%s: %w", path, err))
+			continue
 		}
 		if err := l.client.Audit(ctx, e); err != nil {
 			return err
 		}
 		_ = os.Remove(path) // delivering it again does no harm
 	}
-	return nil
+	return unread
 }
 
 func actor() string {
