@@ -4,11 +4,15 @@
  * a chunk that is already copied, or out of one. Each write is a version, and a snapshot is a version number. The target
  * has no index during the copy, so it is a bag: one place for each chunk's copy of the row, and one for the relay's.
  *
+ * Any batch may be a backlog, which only parks its keys and takes the table back to the phase before the replay. Only a live table
+ * counts for a verification or a flip.
+ *
  * Left out: failover (a snapshot is used only once a replicated write has made it durable), tables with no key, and DDL.
  *
  * BROKEN_NO_PURGE     the rows of parked keys are not deleted
  * BROKEN_EARLY_PURGE  they are deleted before the relay has passed the last chunk's snapshot
  * BROKEN_NO_REPLAY    they are not read again
+ * BROKEN_BACKLOG      a backlog is parked, and the table still counts as live
  * BROKEN_NO_TERM      a mover's writes do not check its term
  */
 #define WRITES 2
@@ -23,7 +27,7 @@
 #define current (term == mine)
 #endif
 
-mtype = { rows, indexes, replay, live };
+mtype = { rows, indexes, replay, live, backlog };
 
 byte now = 1;               /* the source's latest version */
 byte page[WRITES + 2];      /* where the row is in each version */
@@ -46,7 +50,7 @@ active proctype application() {
 
 inline settle() {
 #ifndef BROKEN_NO_PURGE
-    if :: parked -> copy[0] = 0; copy[1] = 0 :: else fi;
+    if :: parked -> copy[0] = 0; copy[1] = 0; copy[RELAYED] = 0 :: else fi;
 #endif
 #ifndef BROKEN_NO_REPLAY
     missing = missing || parked;
@@ -56,7 +60,10 @@ inline settle() {
 
 /* The worker's rows and the lead's position commit separately. */
 inline batch() {
-    atomic { s = now; was = phase; changed = s > position };
+    atomic {
+        s = now; was = phase; changed = s > position;
+        if :: changed && (was == live || was == replay) -> was = backlog :: true fi
+    };
     if
     :: was == live && changed || was == replay && (changed || missing) ->
         atomic {
@@ -70,6 +77,11 @@ inline batch() {
         current;
         if
         :: was == replay -> missing = false; phase = live
+        :: was == backlog ->
+            parked = true;
+#ifndef BROKEN_BACKLOG
+            phase = indexes
+#endif
         :: was == rows || was == indexes -> parked = parked || changed
         :: else
         fi;

@@ -88,6 +88,13 @@ func (j Job) Active() bool { return j.Stage != "" && j.Stage != Finished && j.St
 
 func (j Job) sameRound(other Job) bool { return j.Serial == other.Serial && j.Round == other.Round }
 
+// abridge keeps the errors that a job quotes from making its record too large.
+func (j *Job) abridge() {
+	for _, text := range []*string{&j.Failure, &j.Leftover, &j.Fault, &j.Flip.Refusal} {
+		*text = control.Abridge(*text)
+	}
+}
+
 func (j *Job) withdrawVerdict(repair bool) {
 	j.Round++
 	j.Repair, j.Verdict = repair, nil
@@ -116,6 +123,7 @@ type Progress struct {
 	At            time.Time `json:"at"`
 	Mover         string    `json:"mover"`
 	Detail        string    `json:"detail"`
+	Restarts      string    `json:"restarts,omitempty"`
 	Copied        bool      `json:"copied"`
 	RowsCopied    int64     `json:"rows_copied"`
 	RowsTotal     int64     `json:"rows_total"`

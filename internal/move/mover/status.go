@@ -31,6 +31,7 @@ type GroupStatus struct {
 	Paused      bool     `json:"paused"`
 	Detail      string   `json:"detail"`
 	Fault       string   `json:"fault,omitempty"`     // why the move has stopped
+	Restarts    string   `json:"restarts,omitempty"`  // a step that keeps starting again
 	Differing   int64    `json:"differing,omitempty"` // rows in which the copies differ, which blocks any flip
 	Untidy      []string `json:"untidy,omitempty"`    // the stores in which an ended move has yet to be tidied up
 }
@@ -102,9 +103,9 @@ func describe(g group.Group, place group.Place, job Job, p Progress) GroupStatus
 	switch {
 	case job.Active():
 		s.RowsCopied, s.RowsTotal, s.Progress, s.Paused = p.RowsCopied, p.RowsTotal, p.Fraction(), job.Paused
-		s.LagMS, s.Detail, s.Fault = p.LagMS, p.Detail, job.Fault
+		s.LagMS, s.Detail, s.Restarts, s.Fault = p.LagMS, p.Detail, p.Restarts, job.Fault
 		if !p.describes(job) {
-			s.LagMS, s.Detail = nil, "waiting for a mover"
+			s.LagMS, s.Detail, s.Restarts = nil, "waiting for a mover", ""
 		}
 		if job.Verdict != nil {
 			s.Progress = 1

@@ -1,6 +1,7 @@
 package mover
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"log/slog"
@@ -84,7 +85,7 @@ func (w *worker) work(ctx context.Context) {
 func (w *worker) giveUp(ctx context.Context, job Job, fault string) {
 	if job.Stage == Preparing {
 		_ = w.advance(ctx, job, Aborting, fault) // or else after the next try
-	} else if job.Fault != fault {
+	} else if job.Fault != control.Abridge(fault) {
 		_ = w.update(ctx, job.sameStage, func(j *Job) { j.Fault = fault })
 	}
 }
@@ -201,6 +202,7 @@ func (w *worker) update(ctx context.Context, holds func(Job) bool, change func(*
 				return errOvertaken
 			}
 			change(j)
+			j.abridge()
 			return nil
 		})
 		switch {
@@ -232,6 +234,7 @@ func (w *worker) report(ctx context.Context) {
 	for ctx.Err() == nil {
 		job := w.current()
 		p := w.progress()
+		p.Detail = control.Abridge(p.Detail)
 		if p.LagMS != nil {
 			lagSeconds.WithLabelValues(w.name).Set(*p.LagMS / 1000)
 		}
@@ -269,20 +272,25 @@ func (w *worker) progress() Progress {
 	}
 	s := w.stream.Progress()
 	p.Copied, p.RowsCopied, p.RowsTotal, p.RowsPerSecond = s.Copied, s.RowsCopied, s.RowsTotal, s.RowsPerSecond
+	if !s.Paused {
+		p.Restarts = s.Restarts
+	}
 	if !s.MeasuredAt.IsZero() {
 		p.LagMS = new(milliseconds(s.Lag))
 	}
-	switch {
-	case s.Problem != "" && p.Detail != "":
-		p.Detail += "; " + s.Problem
-	case s.Problem != "":
-		p.Detail = s.Problem
+	switch problem := cmp.Or(p.Restarts, s.Problem); {
+	case problem != "" && p.Detail != "":
+		p.Detail += "; " + problem
+	case problem != "":
+		p.Detail = problem
 	case s.Paused:
 		p.Detail = "paused; `cleave resume " + w.name + "` goes on"
 	case s.Indexing && !s.Copied:
 		p.Detail = "building indexes"
 	case !s.Copied && !s.MeasuredAt.IsZero() && w.job.Value.Verdict != nil:
 		p.Detail = "copying a table again; a flip or a reversal waits for that"
+	case s.Backlog && p.Detail == "":
+		p.Detail = "working off a backlog"
 	case p.Detail == "":
 		p.Detail = w.aside
 	}

@@ -119,7 +119,8 @@ func (s *session) backfill() error {
 }
 
 func (s *session) copyTables(loads []*load) error {
-	if err := s.countRows(loads); err != nil {
+	copies := slices.DeleteFunc(slices.Clone(loads), (*load).isBacklog)
+	if err := s.countRows(copies); err != nil {
 		return err
 	}
 	var tables errgroup.Group
@@ -127,7 +128,7 @@ func (s *session) copyTables(loads []*load) error {
 	for _, l := range loads {
 		tables.Go(func() error { return s.check(s.copyTable(l.Relation)) })
 	}
-	if err := tables.Wait(); err != nil {
+	if err := tables.Wait(); err != nil || len(copies) == 0 {
 		return err
 	}
 	return s.analyzeParents()
@@ -135,10 +136,8 @@ func (s *session) copyTables(loads []*load) error {
 
 // copyTable takes a table through its phases, from wherever it is.
 func (s *session) copyTable(relation uint32) error {
+	defer s.meter.noteStep(relation, "", 0, nil)
 	for {
-		if err := s.throttle.awaitResume(s.ctx); err != nil {
-			return err
-		}
 		loads, err := s.queryLoads(s.to.pool)
 		if err != nil {
 			return err
@@ -148,12 +147,19 @@ func (s *session) copyTable(relation uint32) error {
 		if i < 0 || t == nil || loads[i].Phase == phaseReplay {
 			return nil
 		}
+		if s.throttle.isPaused() && !loads[i].isBacklog() { // for which a drain may be waiting
+			if err := s.throttle.awaitResume(s.ctx); err != nil {
+				return err
+			}
+			continue
+		}
+		began := time.Now()
 		step := map[string]func(*table, *load) error{phaseNew: s.plan, phaseRows: s.copyRows, phaseIndexes: s.finishTable}
 		if loads[i].Rewritten {
 			step[loads[i].Phase] = s.startAgain
 		}
 		err = s.check(step[loads[i].Phase](t, loads[i]))
-		if passing(err) {
+		if s.meter.noteStep(relation, "a step of the copy of "+t.Name, time.Since(began), err); passing(err) {
 			err = s.inTurn(func() error { s.outdated = true; return s.relay(nil) }) // which learns of the DDL
 		}
 		if passing(err) {
@@ -297,48 +303,31 @@ func (s *session) finishTable(t *table, l *load) error {
 		return err
 	}
 	s.options.at("backfill/indexed")
-	open := t.openTarget() + l.require() + fmt.Sprintf(`SELECT cleave.require_indexed(%d); `, l.Relation)
-	if err := s.writeYielding(l.Relation, t.open(t.target, "SHARE UPDATE EXCLUSIVE")+patiently+analyze(t.Name)); err != nil {
-		return err
+	if _, done := s.analyzed.Load(l.Generation); !done && !l.isBacklog() {
+		t = s.latest(t)
+		if err := s.writeYielding(l.Relation, t.open(t.target, "SHARE UPDATE EXCLUSIVE")+patiently+analyze(t.Name)); err != nil {
+			return err
+		}
+		s.analyzed.Store(l.Generation, true)
 	}
-	if err := s.settleMost(t, open); err != nil {
+	if err := s.settleMost(t, l); err != nil {
 		return err
-	}
-	handOver := l.set(`phase = '` + phaseReplay + `'`)
-	if t.keyless() {
-		handOver = l.require() + fmt.Sprintf(`SELECT cleave.forget_load(%d); `, l.Relation)
 	}
 	return s.inTurn(func() error {
+		t, handOver := s.latest(t), l.set(`phase = '`+phaseReplay+`'`)
+		if t.keyless() {
+			handOver = l.require() + fmt.Sprintf(`SELECT cleave.forget_load(%d); `, l.Relation)
+		}
 		s.loads = nil
-		return s.write(open + s.inserting(t, t.settle(true)) + handOver)
+		return s.write(l.openIndexed(t) + s.inserting(t, t.settle(true)) + handOver)
 	})
 }
 
-// settleMost uses up what was parked during the builds, so that the relay waits only for the rest. Beyond the target's memory each key costs
-// reads of the disk, and one worker would be no faster than the writers. So it goes in parallel rounds, for as long as those shrink.
-func (s *session) settleMost(t *table, open string) error {
-	if t.keyless() {
-		return s.writeYielding(t.target.OID, open+s.inserting(t, t.settle(true)))
-	}
-	for before := math.MaxInt; ; {
-		var parked int
-		if err := s.to.pool.QueryRow(s.ctx, `SELECT count(*) FROM cleave.parked WHERE relation = $1`, t.target.OID).Scan(&parked); err != nil {
-			return err
-		} else if parked < smallBatch || parked > before/2 {
-			return nil
-		}
-		var round errgroup.Group
-		parts := min(parked/maxPieceKeys+1, s.options.Workers)
-		for part := range parts {
-			round.Go(func() error {
-				return s.check(s.writeYielding(t.target.OID, open+t.settleSome(true, fmt.Sprintf(`(hashtext(key) & 65535) %% %d = %d`, parts, part))))
-			})
-		}
-		if err := round.Wait(); err != nil {
-			return err
-		}
-		before = parked
-	}
+// latest is the table as the relay last saw it, so that a step does not fail for DDL that came before it began. DDL that gives it another key starts its load again.
+func (s *session) latest(t *table) *table { return cmp.Or(s.schema.Load().byTarget[t.target.OID], t) }
+
+func (l *load) openIndexed(t *table) string {
+	return t.openTarget() + l.require() + fmt.Sprintf(`SELECT cleave.require_indexed(%d); `, l.Relation)
 }
 
 // buildIndex takes its turn, unless the index is large and its machine has no clients to disturb.
@@ -366,6 +355,7 @@ func (s *session) buildIndex(t *table, index string) error {
 	if spared {
 		width = s.options.Workers
 	}
+	t = s.latest(t)
 	helpers := fmt.Sprintf(`SET LOCAL max_parallel_maintenance_workers = %d; `, (width-1)/2)
 	return s.writeYielding(t.target.OID, helpers+t.open(t.target, "SHARE")+patiently+
 		fmt.Sprintf(`SELECT cleave.rebuild_index(%s); SELECT cleave.note_whole(%[1]s::regclass, NULL); `, literal.Text(index)))

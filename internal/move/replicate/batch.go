@@ -31,6 +31,7 @@ type batch struct {
 	reloads  []uint32 // the source's OIDs of the tables that must be read again whole
 	entries  int64    // in the outbox
 	keys     int
+	parksAll bool         // see backlog.go
 	width    int          // how many workers it may have
 	durable  func() error // waits until no failover can change what the snapshot shows
 
@@ -39,6 +40,7 @@ type batch struct {
 	small      []piece           // to be replaced together
 	cleared    map[uint32]*table // the tables whose rows are deleted and not yet inserted
 	spilled    []*table          // the keyless tables whose changes wait in cleave.parked
+	backlogged map[*table]bool   // the tables whose changes are parked only because all are
 	ending     strings.Builder   // statements for the end of the lead transaction
 	loadsMoved bool
 }
@@ -53,7 +55,7 @@ func (b *batch) apply() error {
 			}
 		}
 	}
-	b.cleared = map[uint32]*table{}
+	b.cleared, b.backlogged = map[uint32]*table{}, map[*table]bool{}
 	if err := b.eachWindow(tables, b.route); err != nil {
 		return err
 	}
@@ -124,6 +126,8 @@ func (b *batch) route(p piece) error {
 	switch {
 	case b.parking(t):
 		return b.park(p)
+	case b.parksAll:
+		return b.parkAsBacklog(p)
 	case t.keyless() && p.whole:
 		b.ending.WriteString(t.openTarget() + b.inserting(t, t.tallyPiece(p)))
 	case t.keyless():
@@ -216,7 +220,10 @@ func (b *batch) reload(t *table) error {
 
 // replay reads again some of the keys that changed while their tables were being copied.
 func (b *batch) replay() error {
-	budget := replayKeys * b.throttle.width() / b.options.Workers
+	if b.parksAll { // a row could collide with one that is stale
+		return nil
+	}
+	budget := max(replayKeys*b.throttle.width()/b.options.Workers>>b.setbacks.halvings, 1)
 	for _, l := range b.loads {
 		t := b.tables.byTarget[l.Relation]
 		if l.Phase != phaseReplay || t == nil || budget == 0 {

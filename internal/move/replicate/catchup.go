@@ -12,7 +12,12 @@ import (
 	"cleave/internal/store"
 )
 
-const catchUpLimit = 5 * time.Second
+// How long DDL waits for the follower.
+const (
+	CatchUpLimit = 5 * time.Second
+	// BriefCatchUp is for a transaction that has locks already. Writers may be waiting for those, and so may the relay.
+	BriefCatchUp = 2 * batchEvery
+)
 
 // asRelay runs a query of one value on a shared connection. The transaction is one message, so a caller that pauses holds no lock.
 // Its end removes the stage, and whatever a table's code may have left beside it.
@@ -31,8 +36,8 @@ func asRelay(ctx context.Context, db *pgxpool.Pool, query string) (value string,
 // CatchUp readies the follower for DDL that checks rows, such as a new constraint. It waits until the follower has what
 // the owner committed before the call, and deletes the stale rows of the given tables if they are being copied. So a
 // check that the owner's rows pass does not fail on older ones. Any process may call it. If the relay is stopped
-// or far behind, it waits only a few seconds.
-func CatchUp(ctx context.Context, group int, tables []string, owner, follower *store.Store) error {
+// or far behind, it waits only until the deadline.
+func CatchUp(ctx context.Context, group int, tables []string, owner, follower *store.Store, deadline time.Time) error {
 	from, err := owner.Pool(ctx)
 	if err != nil {
 		return err
@@ -41,7 +46,7 @@ func CatchUp(ctx context.Context, group int, tables []string, owner, follower *s
 	if err != nil {
 		return err
 	}
-	limited, cancel := context.WithTimeout(ctx, catchUpLimit)
+	limited, cancel := context.WithDeadline(ctx, deadline)
 	defer cancel()
 	if err := awaitRelay(limited, group, from, to); err != nil && limited.Err() == nil {
 		return err

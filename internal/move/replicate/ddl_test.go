@@ -21,7 +21,7 @@ func (m *move) migrate(ddl string) {
 	ctx := m.t.Context()
 	var err error
 	m.await("the follower's locks", func() bool {
-		err = CatchUp(ctx, 1, m.tables, m.owner.Store, m.follower.Store)
+		err = CatchUp(ctx, 1, m.tables, m.owner.Store, m.follower.Store, time.Now().Add(CatchUpLimit))
 		return sqlstate.Of(err) != sqlstate.LockNotAvailable // which a router takes for no failure
 	})
 	require.NoError(m.t, err)

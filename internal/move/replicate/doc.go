@@ -14,6 +14,8 @@
 // a subset of one version of the table, on which every unique index can be built. From then on the relay is the table's
 // only writer, and reads the deleted keys again along with its batches. No copied row is written after a relayed one.
 //
+// A backlog that DDL keeps from ending takes the same way, from the parking on. See backlog.go.
+//
 // The fence. Each write commits only under the mover's term in the target, and only while the target is a follower at
 // the epoch that the term began with.
 package replicate

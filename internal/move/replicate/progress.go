@@ -14,6 +14,7 @@ import (
 type Progress struct {
 	Copied        bool    // every table has its rows and indexes
 	Indexing      bool    // some table's indexes are being built
+	Backlog       bool    // the relay is working one off in slices
 	RowsCopied    int64   // by the backfill
 	RowsTotal     int64   // an estimate
 	RowsPerSecond float64 // the backfill's, of late
@@ -21,7 +22,7 @@ type Progress struct {
 	// Lag is the age of the last snapshot that the target has in full. It grows whenever the relay does not finish a
 	// batch, whatever the reason.
 	Lag time.Duration
-	// DrainEstimate is how long the relay would take to catch up.
+	// DrainEstimate is how long the relay would take to catch up, or zero if that is unknown.
 	DrainEstimate time.Duration
 	// MeasuredAt is when the last batch ended. Zero means that none has, so the estimate is unknown.
 	MeasuredAt time.Time
@@ -29,6 +30,8 @@ type Progress struct {
 	Paused  bool
 	Problem string // what is holding the stream up, if anything
 	Fault   string // the same, if trying again does not help
+	// Restarts names a step that keeps starting again.
+	Restarts string
 }
 
 var (
@@ -54,6 +57,8 @@ type meter struct {
 
 	mu            sync.Mutex
 	copied        bool
+	backlog       bool
+	restarts      map[uint32]restarts // by the target's table, or ofRelay and its like
 	building      int
 	rows, total   int64
 	history       []rowCount // the values of rows within the rate's window, and one before
@@ -72,6 +77,7 @@ func (m *meter) read() Progress {
 		Copied: m.copied, Indexing: m.building > 0, RowsCopied: m.rows, RowsTotal: max(m.rows, m.total),
 		MeasuredAt: m.ended, Problem: cmp.Or(m.relay.Problem(), m.copier.Problem(), m.cramped), Fault: cmp.Or(m.relay.Fault(), m.copier.Fault()),
 	}
+	p.Backlog, p.Restarts = m.backlog, m.describeRestarts()
 	if m.copied {
 		p.RowsTotal = m.rows
 	} else if len(m.history) > 0 {
@@ -83,7 +89,9 @@ func (m *meter) read() Progress {
 	if !m.ended.IsZero() {
 		p.DrainEstimate = 2 * m.took
 	}
-	if m.began.After(m.ended) && m.done > 0 {
+	if m.backlog {
+		p.DrainEstimate = 0
+	} else if m.began.After(m.ended) && m.done > 0 {
 		p.DrainEstimate = timeToCatchUp(m.began.Sub(m.caughtUp), time.Since(m.began), m.done)
 	}
 	return p
@@ -115,10 +123,13 @@ func (m *meter) beginBatch() time.Time {
 	return now
 }
 
-func (m *meter) endBatch(began time.Time, keys int, copied bool) {
+func (m *meter) endBatch(began time.Time, keys int, copied, backlog bool) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	m.caughtUp, m.ended, m.took, m.copied = began, time.Now(), time.Since(began), copied
+	m.ended, m.took, m.copied, m.backlog = time.Now(), time.Since(began), copied, backlog
+	if !backlog {
+		m.caughtUp = began
+	}
 	m.relay.Note(nil)
 	if keys > 0 {
 		relayedKeys.WithLabelValues(m.group).Add(float64(keys))

@@ -37,7 +37,9 @@ func (s *session) relayLoop() {
 				return nil
 			}
 			pause = 0
-			return s.relay(nil)
+			err := s.relay(nil)
+			s.meter.noteStep(ofRelay, "the relay's batch", time.Since(s.batched), err)
+			return err
 		})
 		if err != nil || time.Since(trimmed) > trimEvery {
 			trimmed, err = time.Now(), cmp.Or(err, s.inTurn(s.trim))
@@ -90,7 +92,7 @@ func (s *session) relay(then func(*batch) error) (err error) {
 	s.batched = began
 	defer func() {
 		s.rollback(s.from.lead, s.to.lead)
-		if err != nil && !errors.Is(err, ErrCopying) {
+		if err != nil && !errors.Is(err, ErrCopying) && !errors.Is(err, errBacklog) {
 			s.outdated, s.loads = true, nil
 		}
 	}()
@@ -108,7 +110,9 @@ func (s *session) relay(then func(*batch) error) (err error) {
 		var syncing errgroup.Group
 		syncing.Go(func() error { return store.Sync(s.ctx, s.from.pool) })
 		if b.durable = syncing.Wait; work {
-			err = b.apply()
+			b.parksAll = s.setbacks.lost > s.options.mayLose && b.entries >= smallBatch
+			err = s.check(b.apply())
+			s.setbacks.note(time.Since(began), err)
 		}
 		if err := cmp.Or(s.check(b.durable()), err); err != nil {
 			return err
@@ -123,7 +127,7 @@ func (s *session) relay(then func(*batch) error) (err error) {
 	if len(s.loads) == 0 {
 		s.lenient.Store(false)
 	}
-	s.meter.endBatch(began, b.keys, len(s.loads) == 0)
+	s.meter.endBatch(began, b.keys, len(s.loads) == s.backlogs(), s.backlogs() > 0)
 	if then != nil {
 		return then(b)
 	}
@@ -178,8 +182,10 @@ func (s *session) targetStamp() (string, error) {
 }
 
 func (s *session) requireCopied(*batch) error {
-	if len(s.loads) > 0 {
+	if len(s.loads) > s.backlogs() {
 		return ErrCopying
+	} else if len(s.loads) > 0 {
+		return errBacklog
 	}
 	return nil
 }

@@ -28,6 +28,7 @@ type session struct {
 	lenient  atomic.Bool   // a row has failed a check, which may be one that is NOT VALID
 	wake     chan struct{} // tells the backfill that there is a new load
 	yields   yieldCounts
+	analyzed sync.Map // the generations of the loads that have their statistics
 	room     room
 	builds   *semaphore.Weighted // of indexes
 
@@ -37,7 +38,8 @@ type session struct {
 	batched  time.Time        // when the last batch began
 	loads    map[uint32]*load // by the target's OID; nil when they must be read again
 	weight   int              // of the last batch's rows, in keys
-	outdated bool             // the last batch failed, so the schema must be read again
+	setbacks setbacks
+	outdated bool // the last batch failed, so the schema must be read again
 }
 
 // side is a session's connections to one store. Lead is never replaced, so its commit proves that the server has not

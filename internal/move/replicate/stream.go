@@ -14,6 +14,7 @@ import (
 	"github.com/cenkalti/backoff/v5"
 
 	"cleave/internal/base/crashpoint"
+	"cleave/internal/base/sleep"
 	"cleave/internal/store"
 )
 
@@ -26,6 +27,7 @@ type Options struct {
 	chunkBytes  int64              // of a table's pages in one chunk of the copy or of a verification
 	windowKeys  int                // that the relay merges in memory
 	rotateBytes int64              // of outbox in one slot
+	mayLose     time.Duration      // to DDL, before a batch is relayed in slices
 	label       string             // ends the name of each connection
 	at          func(point string) // called at the dangerous moments
 }
@@ -53,6 +55,7 @@ func New(group int, source, target *store.Store, o Options) *Stream {
 	o.chunkBytes = cmp.Or(o.chunkBytes, 16<<20)
 	o.windowKeys = cmp.Or(o.windowKeys, 400_000)
 	o.rotateBytes = cmp.Or(o.rotateBytes, 256<<10)
+	o.mayLose = cmp.Or(o.mayLose, time.Second)
 	if o.at == nil {
 		o.at = crashpoint.Hit
 	}
@@ -121,6 +124,9 @@ func (st *Stream) during(ctx context.Context, f func(*session) error) error {
 		case err := <-result:
 			if !endsSession(err) && !passing(err) {
 				return err
+			}
+			if errors.Is(err, errBacklog) {
+				sleep.For(ctx, batchEvery/5)
 			}
 			if ctx.Err() != nil {
 				return context.Cause(ctx)

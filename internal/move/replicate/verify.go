@@ -4,11 +4,13 @@ import (
 	"cmp"
 	"context"
 	"crypto/rand"
+	"errors"
 	"fmt"
 	"maps"
 	"slices"
 	"strings"
 	"sync"
+	"time"
 
 	"github.com/jackc/pgx/v5"
 	"golang.org/x/sync/errgroup"
@@ -183,7 +185,15 @@ func paced[T any](ctx context.Context, v *verifier, f func(*session) (T, error))
 		return result, err
 	}
 	defer done(1)
-	return duringFor(ctx, v.Stream, f)
+	defer v.meter.noteStep(ofVerification, "", 0, nil)
+	return duringFor(ctx, v.Stream, func(s *session) (T, error) {
+		began := time.Now()
+		result, err := f(s)
+		if ctx.Err() == nil && v.Name != inBackground && !errors.Is(err, errBacklog) {
+			v.meter.noteStep(ofVerification, "a step of the verification", time.Since(began), err)
+		}
+		return result, err
+	})
 }
 
 func (v *verifier) compareSpan(ctx context.Context, sp span) (*finding, error) {

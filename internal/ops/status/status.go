@@ -282,6 +282,9 @@ func (s *Status) problems(groupsErr error) []string {
 		if g.Fault != "" {
 			problems = append(problems, fmt.Sprintf("the move of group %s has stopped: %s", g.Name, g.Fault))
 		}
+		if g.Restarts != "" {
+			problems = append(problems, fmt.Sprintf("the move of group %s is held up: %s", g.Name, g.Restarts))
+		}
 		if g.Differing > 0 {
 			problems = append(problems, fmt.Sprintf("%d rows differ between the copies of group %s, so it cannot flip; see `cleave verify %[2]s`", g.Differing, g.Name))
 		}

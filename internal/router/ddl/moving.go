@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"log/slog"
 	"slices"
+	"time"
 
 	pg "github.com/pganalyze/pg_query_go/v6"
 
@@ -108,7 +109,7 @@ func (d *Runner) enterForRename(rename *pg.RenameStmt) error {
 
 // awaitCopies lets a copy that DDL keeps interrupting build its index. A transaction that others may be waiting for goes on at once.
 func (d *Runner) awaitCopies(tables map[int][]string) error {
-	if slices.ContainsFunc(d.Tx.Participants(), func(p *txn.Participant) bool { return p.Writer || p.Locker }) {
+	if d.holdsLocks() {
 		return nil
 	}
 	for group, names := range tables {
@@ -129,7 +130,15 @@ func (d *Runner) awaitCopies(tables map[int][]string) error {
 	return nil
 }
 
+func (d *Runner) holdsLocks() bool {
+	return slices.ContainsFunc(d.Tx.Participants(), func(p *txn.Participant) bool { return p.Writer || p.Locker })
+}
+
 func (d *Runner) awaitFollowers(tree *pg.Node, tables map[int][]string) {
+	deadline := time.Now().Add(replicate.CatchUpLimit)
+	if d.holdsLocks() {
+		deadline = time.Now().Add(replicate.BriefCatchUp)
+	}
 	for group, names := range tables {
 		if !replicate.ChecksRows(tree) {
 			names = nil
@@ -137,7 +146,7 @@ func (d *Runner) awaitFollowers(tree *pg.Node, tables map[int][]string) {
 		place := d.Tx.View.Place(group)
 		follower, err := d.Stores.Get(place.Peer)
 		if err == nil {
-			err = replicate.CatchUp(d.Tx.Context(), group, names, place.Store, follower)
+			err = replicate.CatchUp(d.Tx.Context(), group, names, place.Store, follower, deadline)
 		}
 		if err != nil { // the DDL may well succeed without
 			slog.Info("a follower did not catch up before a schema change", "group", group, "error", err)

@@ -23,9 +23,10 @@ BEGIN
 END $$;
 
 -- Lets a router's transaction plan queries of its own on a follower's tables. It runs none of them there before the store has opened.
+-- It does not wait for a copy that is building an index.
 CREATE FUNCTION cleave.plan_ahead(token text) RETURNS void LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
 BEGIN
-    PERFORM cleave.require_token(token), set_config('cleave.plans_ahead', md5(cleave.broadcast_proof(true)), true);
+    PERFORM cleave.require_token(token), set_config('cleave.plans_ahead', md5(cleave.broadcast_proof(true)), true), set_config('lock_timeout', '100ms', true);
 END $$;
 
 -- That does not go for a function's queries, whose plans any later caller would find.

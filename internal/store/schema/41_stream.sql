@@ -18,7 +18,7 @@ CREATE TABLE cleave.loads (
     group_id    int    NOT NULL,
     generation  bigint NOT NULL DEFAULT nextval('cleave.stamps'), -- changes when the table must start again
     phase       text   NOT NULL DEFAULT 'new' CHECK (phase IN ('new', 'rows', 'indexes', 'replay')),
-    filenode    oid    NOT NULL DEFAULT 0, -- the source's file, whose pages the chunks divide
+    filenode    oid    NOT NULL DEFAULT 0, -- the source's file, whose pages the chunks divide; 0 for a backlog, which has none
     chunk_pages bigint NOT NULL DEFAULT 1, -- in one unit
     chunks      int    NOT NULL DEFAULT 1, -- how many units there are; the last one has no end
     own_filenode oid   NOT NULL DEFAULT 0  -- this store's file, which has the chunks
@@ -211,6 +211,18 @@ CREATE FUNCTION cleave.restart_load(group_id int, rel oid) RETURNS void LANGUAGE
     ON CONFLICT (relation) DO UPDATE SET generation = DEFAULT, phase = DEFAULT
 $$;
 
+-- Lets a table's changes be parked, as after its rows have been copied. Its backlog is then relayed in slices.
+CREATE FUNCTION cleave.begin_backlog(rel oid) RETURNS void LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp SET lock_timeout = '100ms' AS $$
+BEGIN
+    PERFORM FROM cleave.captured WHERE relation = rel FOR KEY SHARE; -- so that DDL that ends its capture finds the load
+    IF NOT FOUND THEN
+        RAISE SQLSTATE 'CL013' USING MESSAGE = format('table %s has changed', rel::regclass);
+    END IF;
+    INSERT INTO cleave.loads AS l (relation, group_id, phase, own_filenode)
+    SELECT rel, group_id, 'indexes', pg_relation_filenode(rel) FROM cleave.captured WHERE relation = rel
+    ON CONFLICT (relation) DO UPDATE SET phase = excluded.phase, own_filenode = excluded.own_filenode WHERE l.phase = 'replay';
+END $$;
+
 CREATE FUNCTION cleave.forget_progress(rel oid) RETURNS void LANGUAGE sql AS $$
     DELETE FROM cleave.chunks WHERE relation = rel;
     DELETE FROM cleave.parked WHERE relation = rel;
@@ -263,15 +275,21 @@ BEGIN
     PERFORM cleave.close_view(rel, false) FROM pg_class WHERE oid = rel AND relkind = 'm' AND relispopulated;
 END $$;
 
--- Cancels a mover's long statement if someone else waits for one of its table locks, and says whether it did. Whoever waits for
--- (1668050484, table) holds nobody up.
-CREATE FUNCTION cleave.yield_to_ddl(backend int) RETURNS boolean LANGUAGE sql AS $$
+-- Cancels a mover's long statement if it holds anyone up, and says whether it did. A read, a VACUUM or an ANALYZE can wait, unless it is part
+-- of a schema change (see cleave.keep_steps_out), which has locks in other stores, or others wait behind it. So can whoever waits for (1668050484, table).
+CREATE FUNCTION cleave.yield_to_ddl(backend int) RETURNS boolean LANGUAGE sql SET search_path = pg_catalog, pg_temp AS $$
+    WITH waiters AS MATERIALIZED (
+        SELECT pid, wait_event, query, pg_blocking_pids(pid) AS blockers FROM pg_stat_activity
+        WHERE wait_event IN ('relation', 'advisory', 'transactionid') AND backend_type = 'client backend' AND application_name NOT LIKE 'cleave stream %')
     SELECT CASE WHEN EXISTS (
-        SELECT FROM pg_catalog.pg_stat_activity
-        WHERE CASE WHEN wait_event IN ('relation', 'advisory', 'transactionid') AND backend_type = 'client backend' AND application_name NOT LIKE 'cleave stream %'
-            THEN backend = ANY (pg_catalog.pg_blocking_pids(pid)) END
-            AND NOT EXISTS (SELECT FROM pg_catalog.pg_locks l WHERE l.pid = pg_stat_activity.pid AND classid = 1668050484))
-    THEN pg_catalog.pg_cancel_backend(backend) ELSE false END
+        SELECT FROM waiters w
+        WHERE CASE WHEN backend = ANY (blockers) THEN (
+            SELECT bool_or(classid = 1668050484) IS NOT TRUE AND (
+                bool_or(NOT granted AND NOT (locktype = 'relation' AND (mode = 'AccessShareLock' OR mode = 'ShareUpdateExclusiveLock' AND query ~* '^[[:space:]]*(vacuum|analy[sz]e)')))
+                OR bool_or(locktype = 'advisory' AND classid::bigint << 32 | objid::bigint = hashtextextended('cleave steps', 0))
+                OR EXISTS (SELECT FROM waiters behind WHERE w.pid = ANY (behind.blockers) AND backend <> ALL (behind.blockers)))
+            FROM pg_locks l WHERE l.pid = w.pid) END)
+    THEN pg_cancel_backend(backend) ELSE false END
 $$;
 
 -- Deletes the copied rows whose keys are parked. The keys stay, and the load cannot go on to read them again before this has committed.

@@ -1,0 +1,96 @@
+package replicate
+
+import (
+	"fmt"
+	"math"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"cleave/internal/pg/sqlstate"
+)
+
+// A batch has one position, at its end, so DDL that fails it undoes all its work. One that has lost too much time that way only parks its
+// keys, which needs no table. Its tables are then where a copy is once its rows are in: the backfill deletes the stale rows, and the relay
+// reads them again. Both go in slices that commit by themselves, and the tables' loads keep verifications and flips out until the last.
+
+const (
+	slicePages   = 1 << 15 // of cleave.parked in a slice, until one is interrupted
+	mostHalvings = 9       // of a slice of either kind
+)
+
+var errBacklog = sqlstate.Errorf(sqlstate.Retry, "the relay is working off a backlog")
+
+// isBacklog says that the load copies no rows.
+func (l *load) isBacklog() bool { return l.Filenode == 0 && l.Phase != phaseNew }
+
+// backlogs counts the loads that are.
+func (s *session) backlogs() (n int) {
+	for _, l := range s.loads {
+		if l.isBacklog() {
+			n++
+		}
+	}
+	return n
+}
+
+// setbacks is what DDL has cost the latest batches.
+type setbacks struct {
+	lost     time.Duration // since the last one that committed
+	halvings int           // of the keys that one reads again
+}
+
+func (s *setbacks) note(took time.Duration, err error) {
+	if err == nil {
+		s.lost, s.halvings = 0, max(s.halvings-1, 0)
+	} else if passing(err) {
+		s.lost, s.halvings = s.lost+took, min(s.halvings+1, mostHalvings)
+	}
+}
+
+// parkAsBacklog parks a piece of a table that was taking changes.
+func (b *batch) parkAsBacklog(p piece) error {
+	if t := p.table; !b.backlogged[t] {
+		b.backlogged[t], b.loadsMoved = true, true
+		fmt.Fprintf(&b.ending, `SELECT cleave.begin_backlog(%d); `, t.target.OID)
+	}
+	return b.park(p)
+}
+
+// settleMost uses up what is parked, so that the relay waits only for the rest. Beyond the target's memory each key costs
+// reads of the disk, and one worker would be no faster than the writers. So it goes in parallel rounds, for as long as those shrink.
+func (s *session) settleMost(t *table, l *load) error {
+	if t.keyless() { // its changes cancel each other out, so they cannot be sliced
+		t = s.latest(t)
+		return s.writeYielding(l.Relation, l.openIndexed(t)+s.inserting(t, t.settle(true)))
+	}
+	for before := math.MaxInt; ; {
+		var parked int
+		var first, last int64
+		if err := s.to.pool.QueryRow(s.ctx, `SELECT count(*), coalesce((min(ctid)::text::point)[0], 0)::bigint, coalesce((max(ctid)::text::point)[0], 0)::bigint
+			FROM cleave.parked WHERE relation = $1`, l.Relation).Scan(&parked, &first, &last); err != nil {
+			return err
+		} else if parked < smallBatch || parked > before/2 {
+			return nil
+		}
+		pages := int64(slicePages >> min(3*s.meter.restartsOf(l.Relation), mostHalvings))
+		for page := first; page <= last; page += pages {
+			if err := s.settleSlice(s.latest(t), l, page, page+pages, min(parked/maxPieceKeys+1, s.options.Workers)); err != nil {
+				return err
+			}
+		}
+		before = parked
+	}
+}
+
+// settleSlice uses up the table's keys in some pages of cleave.parked. No key belongs to two of its parts.
+func (s *session) settleSlice(t *table, l *load, from, to int64, parts int) error {
+	var all errgroup.Group
+	for part := range parts {
+		which := fmt.Sprintf(`ctid >= '(%d,0)' AND ctid < '(%d,0)' AND (hashtext(key) & 65535) %% %d = %d`, from, to, parts, part)
+		all.Go(func() error { return s.check(s.writeYielding(l.Relation, l.openIndexed(t)+t.settleSome(true, which))) })
+	}
+	err := all.Wait()
+	s.options.at("backlog/slice")
+	return err
+}
