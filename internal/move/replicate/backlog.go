@@ -15,14 +15,20 @@ import (
 // reads them again. Both go in slices that commit by themselves, and the tables' loads keep verifications and flips out until the last.
 
 const (
-	slicePages   = 1 << 15 // of cleave.parked in a slice, until one is interrupted
-	mostHalvings = 9       // of a slice of either kind
+	// The pages of cleave.parked in a slice, at about 130 keys each. A long one merges more of a hot row's keys, and reads in their order.
+	longSlice  = 1 << 15
+	shortSlice = 1 << 10 // where DDL has been met
+
+	backlogKeys  = 50_000 // that one batch reads again
+	mostHalvings = 8      // of a slice that DDL keeps interrupting
 )
 
 var errBacklog = sqlstate.Errorf(sqlstate.Retry, "the relay is working off a backlog")
 
 // isBacklog says that the load copies no rows.
 func (l *load) isBacklog() bool { return l.Filenode == 0 && l.Phase != phaseNew }
+
+const hasBacklogSQL = `EXISTS (SELECT FROM cleave.loads WHERE group_id = $1 AND filenode = 0 AND phase <> '` + phaseNew + `')`
 
 // backlogs counts the loads that are.
 func (s *session) backlogs() (n int) {
@@ -32,6 +38,23 @@ func (s *session) backlogs() (n int) {
 		}
 	}
 	return n
+}
+
+// replayWidth is how many workers' worth of keys a batch reads again. A copy gives way to clients, but the relay has to keep up with them.
+func (s *session) replayWidth() int {
+	if s.backlogs() > 0 {
+		return s.options.Workers
+	}
+	return s.throttle.width()
+}
+
+// replayBudget is that, in keys.
+func (s *session) replayBudget() int {
+	keys := replayKeys
+	if s.backlogs() > 0 {
+		keys = backlogKeys
+	}
+	return max(keys*s.replayWidth()/s.options.Workers>>s.setbacks.halvings, 1)
 }
 
 // setbacks is what DDL has cost the latest batches.
@@ -73,11 +96,15 @@ func (s *session) settleMost(t *table, l *load) error {
 		} else if parked < smallBatch || parked > before/2 {
 			return nil
 		}
-		pages := int64(slicePages >> min(3*s.meter.restartsOf(l.Relation), mostHalvings))
+		pages := int64(longSlice)
+		if restarts := s.meter.restartsOf(l.Relation); restarts > 0 || l.isBacklog() {
+			pages = shortSlice >> min(restarts, mostHalvings)
+		}
 		for page := first; page <= last; page += pages {
 			if err := s.settleSlice(s.latest(t), l, page, page+pages, min(parked/maxPieceKeys+1, s.options.Workers)); err != nil {
 				return err
 			}
+			s.meter.noteStep(l.Relation, "", 0, nil)
 		}
 		before = parked
 	}

@@ -223,7 +223,7 @@ func (b *batch) replay() error {
 	if b.parksAll { // a row could collide with one that is stale
 		return nil
 	}
-	budget := max(replayKeys*b.throttle.width()/b.options.Workers>>b.setbacks.halvings, 1)
+	budget := b.replayBudget()
 	for _, l := range b.loads {
 		t := b.tables.byTarget[l.Relation]
 		if l.Phase != phaseReplay || t == nil || budget == 0 {

@@ -63,12 +63,12 @@ func awaitRelay(ctx context.Context, group int, from, to *pgxpool.Pool) error {
 	}
 	for {
 		var applied snapshot
-		if err := to.QueryRow(ctx, positionSQL, group).Scan(&applied); err != nil {
+		var backlog, behind bool
+		if err := to.QueryRow(ctx, `SELECT (`+positionSQL+`), `+hasBacklogSQL, group).Scan(&applied, &backlog); err != nil {
 			return err
 		}
-		var behind bool
 		if err := from.QueryRow(ctx, fmt.Sprintf(`SELECT EXISTS (SELECT FROM cleave.outbox_%d WHERE %s AND NOT %s)`,
-			group, applied.unseen(), goal.unseen()), pgx.QueryExecModeExec).Scan(&behind); err != nil || !behind {
+			group, applied.unseen(), goal.unseen()), pgx.QueryExecModeExec).Scan(&behind); err != nil || !behind && !backlog {
 			return err
 		}
 		time.Sleep(batchEvery / 2)

@@ -100,7 +100,7 @@ func (s *session) relay(then func(*batch) error) (err error) {
 	if err != nil {
 		return err
 	}
-	if b.width = s.options.Workers; then == nil && max(b.entries, int64(s.weight)) < smallBatch && (!s.replaying() || s.throttle.width() <= smallWorkers) {
+	if b.width = s.options.Workers; then == nil && max(b.entries, int64(s.weight)) < smallBatch && (!s.replaying() || s.replayWidth() <= smallWorkers) {
 		b.width = min(b.width, smallWorkers)
 	}
 	s.weight = 0
