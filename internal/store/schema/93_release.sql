@@ -22,19 +22,59 @@ CREATE FUNCTION cleave.parts_beside(left_out oid[]) RETURNS text[] LANGUAGE sql 
         SELECT pg_describe_object(classid, objid, 0) FROM tables JOIN pg_depend ON (refclassid, refobjid, deptype) = ('pg_class'::regclass, oid, 'a'))
 $$;
 
--- A function whose text takes a type from one of these tables, which the catalog does not record. One that also uses
--- their rows, or is the function of no trigger that stays, goes with them.
-CREATE FUNCTION cleave.borrower_of(doomed oid[]) RETURNS text LANGUAGE sql SET search_path = pg_catalog, pg_temp SET standard_conforming_strings = on AS $$
-    WITH tables (named) AS (
-        SELECT '(?<![.\w$"])(?:' || string_agg(format('(?:"?%s"?\.)?"?%s"?', regexp_replace(nspname, '\W', '\\\&', 'g'), regexp_replace(relname, '\W', '\\\&', 'g')), '|') || ')(?![\w$])'
-        FROM pg_class c JOIN pg_namespace n ON n.oid = relnamespace WHERE c.oid = ANY (doomed) AND relkind <> 'S')
-    SELECT min('function ' || p.oid::regprocedure) FROM pg_proc p, tables, regexp_replace(prosrc, '(''[^'']*'')|--[^\n]*|/\*(?:[^*]|\*(?!/))*\*/', '\1 ', 'g') code,
-        regexp_replace(code, concat_ws('|', named || '(?:\.[\w$"]+\s*%\s*|\s*%\s*row)type', '::\s*' || named, '\mas\s+' || named || '(?=\s*[)[])',
-        '(?:declare|;)\s*(?!truncate|lock|analy|return|table)[\w$"]+\s+(?:constant\s+)?' || named || '(?=\s*(?:[;:=[]|default|not))'), '', 'gi') rest
-    WHERE p.oid >= 16384 AND pronamespace <> 'cleave'::regnamespace AND rest <> code
-        AND NOT EXISTS (SELECT FROM pg_depend WHERE (classid, objid, deptype) = (p.tableoid, p.oid, 'e'))
-        AND CASE WHEN prorettype = 'trigger'::regtype THEN EXISTS (SELECT FROM pg_trigger WHERE tgfoid = p.oid AND tgrelid <> ALL (doomed))
-            ELSE rest !~* ('\m(?:from|join|into|update|table)\s+(?:only\s+)?' || named) END
+-- What a function's text can name. A composite type that has lost a field is no longer the same.
+CREATE FUNCTION cleave.nameable() RETURNS jsonb LANGUAGE sql SET search_path = pg_catalog, pg_temp AS $$
+    SELECT coalesce(jsonb_agg(DISTINCT jsonb_build_object('schema', nspname, 'name', name, 'called', called, 'fields', fields)), '[]') FROM (
+        SELECT relnamespace, relname, false, CASE relkind WHEN 'c' THEN (SELECT count(*) FROM pg_attribute WHERE attrelid = oid AND NOT attisdropped) END
+        FROM pg_class WHERE oid >= 16384 AND relkind NOT IN ('i', 'I', 't')
+        UNION ALL
+        SELECT typnamespace, typname, false, NULL FROM pg_type WHERE oid >= 16384 AND typtype IN ('d', 'r', 'm')
+        UNION ALL
+        SELECT pronamespace, proname, true, NULL FROM pg_proc WHERE oid >= 16384) o (schema, name, called, fields)
+    JOIN pg_namespace n ON n.oid = schema AND nspname <> 'cleave'
+$$;
+
+-- A pattern for the names of those of them that are functions, or are not.
+CREATE FUNCTION cleave.any_name_of(objects jsonb, called boolean) RETURNS text LANGUAGE sql SET search_path = pg_catalog, pg_temp SET standard_conforming_strings = on AS $$
+    SELECT coalesce('(?<![.\w$"])(?:' || string_agg(format('(?:"?%s"?\.)?"?%s"?', regexp_replace(schema, '\W', '\\\&', 'g'), regexp_replace(name, '\W', '\\\&', 'g')), '|')
+        || ')(?![\w$])', '(?!)')
+    FROM jsonb_to_recordset(objects) o (schema text, name text, called boolean) WHERE o.called = $2
+$$;
+
+-- The application's functions, with no comments and no messages. Each write or read of a table may run those that are needed.
+CREATE FUNCTION cleave.stored_code() RETURNS TABLE (function regprocedure, code text, needed boolean, is_trigger boolean)
+LANGUAGE sql SET search_path = pg_catalog, pg_temp SET standard_conforming_strings = on AS $$
+    WITH RECURSIVE own AS MATERIALIZED (
+        SELECT p.oid, lower(nspname) AS schema, lower(proname) AS name, prorettype, regexp_replace(
+            regexp_replace(prosrc, '(''[^'']*'')|--[^\n]*|/\*(?:[^*]|\*(?!/))*\*/', '\1 ', 'g'), '\m(raise\s+(?:\w+\s+)?e?|(?:message|detail|hint)\s*:?=\s*e?)(?:''[^'']*''\s*)+', '\1 ', 'gi') AS code
+        FROM pg_proc p JOIN pg_namespace n ON n.oid = pronamespace
+        WHERE p.oid >= 16384 AND nspname <> 'cleave' AND NOT EXISTS (SELECT FROM pg_depend WHERE (classid, objid, deptype) = (p.tableoid, p.oid, 'e'))),
+    calls AS MATERIALIZED (
+        SELECT DISTINCT caller.oid AS caller, callee.oid AS callee
+        FROM own caller, regexp_matches(lower(replace(caller.code, '"', '')), '(?:([\w$]+)\.)?([\w$]+)\s*\(', 'g') call
+        JOIN own callee ON callee.name = call[2] AND callee.schema = coalesce(call[1], callee.schema)
+        UNION SELECT objid, refobjid FROM pg_depend WHERE classid = 'pg_proc'::regclass AND refclassid = classid),
+    reached (oid) AS (
+        SELECT refobjid FROM pg_depend d WHERE refclassid = 'pg_proc'::regclass AND classid = ANY ('{pg_trigger,pg_attrdef,pg_constraint,pg_policy,pg_class}'::regclass[])
+        UNION SELECT callee FROM reached JOIN calls ON caller = oid)
+    SELECT oid, code, oid IN (TABLE reached), prorettype = 'trigger'::regtype FROM own
+$$;
+
+-- A function whose text depends on what has been dropped, which the catalog does not record: it takes a type from that, looks it up by name, or calls it.
+-- One that no remaining table needs goes with the other side, unless it only borrows a type.
+CREATE FUNCTION cleave.dependant_of(gone jsonb) RETURNS text LANGUAGE sql SET search_path = pg_catalog, pg_temp SET standard_conforming_strings = on SET jit = off AS $$
+    WITH patterns AS MATERIALIZED (
+        SELECT named, cleave.any_name_of(gone, true) || '\s*\(' AS calls,
+            concat_ws('|', named || '(?:\.[\w$"]+\s*%\s*|\s*%\s*row)type', '::\s*' || named, '\mas\s+' || named || '(?=\s*[)[])',
+                '(?:declare|;)\s*(?!truncate|lock|analy|return|table)[\w$"]+\s+(?:constant\s+)?' || named || '(?=\s*(?:[;:=[]|default|not))') AS borrows,
+            (SELECT '\mreg(?:class|type)\M|\m(?:pg_get_serial_sequence|has_\w+_privilege|' || string_agg(DISTINCT regexp_replace(proname, '\W', '\\\&', 'g'), '|') || ')\s*\('
+                FROM pg_proc WHERE 'regclass'::regtype = ANY (proargtypes) AND pronamespace <> 'cleave'::regnamespace) AS looks_up
+        FROM cleave.any_name_of(gone, false) named)
+    SELECT min('function ' || function) FROM cleave.stored_code(), patterns
+    WHERE CASE WHEN needed THEN code ~* borrows OR code ~* calls OR EXISTS (
+            SELECT FROM regexp_split_to_table(regexp_replace(code, '(?<=\w)\s*::\s*regclass\s*::\s*(?:text|name|varchar)', '', 'gi'), ';|\m(?:then|loop|begin)\M', 'i') piece
+            WHERE piece ~* looks_up AND piece ~* format('''(?:%1$s|\{(?:[^'']*,)?\s*%1$s\s*(?:,[^'']*)?\})''', named))
+        ELSE NOT is_trigger AND code ~* borrows AND regexp_replace(code, borrows, '', 'gi') !~* ('\m(?:from|join|into|update|table)\s+(?:only\s+)?' || named) END
 $$;
 
 -- Drops them with the views and functions that need them.
@@ -43,7 +83,8 @@ SET search_path = pg_catalog, pg_temp SET client_min_messages = warning AS $$
 DECLARE
     before text[] := cleave.parts_beside(doomed);
     one    oid;
-    lost   text := cleave.borrower_of(doomed);
+    names  jsonb := cleave.nameable();
+    lost   text;
 BEGIN
     IF EXISTS (SELECT FROM cleave.placements WHERE relation = ANY (doomed) AND cleave.owns(group_id)) THEN
         RAISE 'this store owns tables that would be dropped';
@@ -59,7 +100,8 @@ BEGIN
         PERFORM cleave.run_own_ddl(format('DROP %s %s CASCADE', CASE relkind WHEN 'S' THEN 'SEQUENCE' WHEN 'm' THEN 'MATERIALIZED VIEW' ELSE 'TABLE' END, oid::regclass))
         FROM pg_class WHERE oid = one AND NOT EXISTS (SELECT FROM pg_depend WHERE (classid, objid, objsubid, deptype) = ('pg_class'::regclass, one, 0, 'i'));
     END LOOP;
-    lost := (SELECT coalesce(min(part), lost) FROM (SELECT unnest(before) EXCEPT SELECT unnest(cleave.parts_beside(doomed))) parts (part));
+    names := (SELECT jsonb_agg(name) FROM (SELECT jsonb_array_elements(names) EXCEPT SELECT jsonb_array_elements(cleave.nameable())) gone (name));
+    lost := coalesce((SELECT min(part) FROM (SELECT unnest(before) EXCEPT SELECT unnest(cleave.parts_beside(doomed))) parts (part)), cleave.dependant_of(names));
     IF lost IS NOT NULL THEN
         RAISE dependent_objects_still_exist USING MESSAGE = lost || ' depends on a table on the other side of the group''s border';
     END IF;
@@ -111,4 +153,5 @@ BEGIN
     PERFORM cleave.release_built_ins();
 END $$;
 
-REVOKE ALL ON FUNCTION cleave.parts_beside, cleave.borrower_of, cleave.drop_placeholders, cleave.forget_group, cleave.keep_own_group FROM PUBLIC;
+REVOKE ALL ON FUNCTION cleave.parts_beside, cleave.nameable, cleave.any_name_of, cleave.stored_code, cleave.dependant_of,
+    cleave.drop_placeholders, cleave.forget_group, cleave.keep_own_group FROM PUBLIC;
