@@ -23,20 +23,22 @@ func (m *move) checkTraffic(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	definitions, err := traffic.LoadDefinitions(ctx, m.stores)
+	unusual, err := traffic.LoadUnusual(ctx, m.stores)
 	if err != nil {
 		return err
 	}
 	ask := newPlanners(m.stores)
 	defer ask.close(ctx)
 	index := map[[4]string]int{}
-	for _, s := range slices.Concat(seen, definitions) {
+	for _, s := range slices.Concat(seen, unusual) {
 		var f Finding
 		switch {
 		case s.Dropped:
 			f = Finding{Verdict: Costs, Kind: "traffic", Subject: "of too many shapes", Detail: "Routers could not record it all, so this report may miss some."}
 		case s.Defines:
 			f = m.judgeDefinition(s)
+		case s.Hidden != nil:
+			f = m.judgeHidden(s)
 		case s.Shape == "":
 			f = m.judgeTransaction(s.Pattern)
 		default:
@@ -61,7 +63,7 @@ func (m *move) checkTraffic(ctx context.Context) error {
 }
 
 func (f *Finding) count(s traffic.Seen) {
-	if f.uses += s.Count; s.HasRate() {
+	if f.uses += s.Count; s.HasRate() && s.Hidden == nil {
 		f.PerSecond += s.PerSecond()
 	}
 }

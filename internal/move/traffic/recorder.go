@@ -40,13 +40,16 @@ type counts struct {
 	mu     sync.Mutex
 	all    []*counter
 	closed bool
+
+	runs     sync.Map // *analyze.Plan -> *atomic.Int64, of the statements that are observed
+	observed atomic.Int64
 }
 
 type key struct {
 	application string
 	plan        *analyze.Plan // of a statement
 	temporary   bool          // it used a temporary table
-	digest      uint64        // of a transaction
+	digest      uint64        // of a transaction, or of a statement's hidden tables
 	taking      Taking
 }
 

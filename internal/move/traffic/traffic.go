@@ -27,6 +27,7 @@ type Pattern struct {
 	Reads       []string `json:"reads,omitempty"`
 	Writes      []string `json:"writes,omitempty"`    // and tables that it locks
 	Notifying   []string `json:"notifying,omitempty"` // those of them used by statements that also send NOTIFY
+	Hidden      []string `json:"hidden,omitempty"`    // what only its dynamic SQL has used; such a pattern counts only the runs that were observed
 	Keys        []string `json:"keys,omitempty"`      // the foreign keys of a statement that may commit, by KeyName
 
 	Serializable bool `json:"serializable,omitempty"`
@@ -59,14 +60,14 @@ func (s Seen) PerSecond() float64 { return float64(s.Count) / max(s.Last.Sub(s.F
 // HasRate says whether the pattern has been in use for so long that the routers' unsaved counts hardly matter.
 func (s Seen) HasRate() bool { return s.Last.Sub(s.First) >= 5*tickEvery }
 
-// Load returns the patterns seen lately, the most frequent first, without those of hot rows and definitions.
+// Load returns the patterns seen lately, the most frequent first, without those of hot rows, definitions and hidden tables.
 func Load(ctx context.Context, stores *store.Set) ([]Seen, error) {
-	return load(ctx, stores, `NOT pattern ?| '{hot,defines}'`, Keep)
+	return load(ctx, stores, `NOT pattern ?| '{hot,defines,hidden}'`, Keep)
 }
 
-// LoadDefinitions returns the statements that have lately defined temporary relations by permanent ones.
-func LoadDefinitions(ctx context.Context, stores *store.Set) ([]Seen, error) {
-	return load(ctx, stores, `pattern ? 'defines'`, Keep)
+// LoadUnusual returns the statements that have lately defined temporary relations by permanent ones, or used tables that they do not name.
+func LoadUnusual(ctx context.Context, stores *store.Set) ([]Seen, error) {
+	return load(ctx, stores, `pattern ?| '{defines,hidden}'`, Keep)
 }
 
 func load(ctx context.Context, stores *store.Set, condition string, within time.Duration) ([]Seen, error) {

@@ -71,11 +71,13 @@ func (x *Executor) queueBeforeUses(p *txn.Participant, r *state.Request) {
 		// This passes the read guard, and takes the lock that keeps a copy from being emptied.
 		p.Conn().QueueSilent(&wire.Query{SQL: `SELECT FROM ONLY ` + state.QuotedName(name) + ` LIMIT 0`, Once: true})
 	}
+	x.queueBeforeObserved(p, r)
 }
 
 // queueAfterUses follows it.
 func (x *Executor) queueAfterUses(p *txn.Participant, r *state.Request) {
 	state.QueueGuardWaitAfter(p, r)
+	defer queueAfterObserved(p, r) // so that it follows the deferred triggers
 	if x.queueAfterScans(p, r); r.Kind == analyze.CopyIn || !x.hidesUses(p, r) {
 		return
 	}
@@ -94,6 +96,9 @@ func (x *Executor) queueAfterUses(p *txn.Participant, r *state.Request) {
 func (x *Executor) confirmCopy(r *state.Request) (err error) {
 	if r.Kind == analyze.CopyIn && x.hidesUses(r.RanAt, r) {
 		_, err = x.Tx.Exec(r.RanAt, x.ConfirmUses())
+	}
+	if err == nil && r.Kind == analyze.CopyIn {
+		err = x.observeCopy(r)
 	}
 	return err
 }

@@ -6,6 +6,7 @@ import (
 
 	"cleave/internal/commit/xact"
 	"cleave/internal/cross/join"
+	"cleave/internal/move/traffic"
 	"cleave/internal/pg/wire"
 	"cleave/internal/router/txn"
 	"cleave/internal/sql/analyze"
@@ -41,6 +42,7 @@ type Request struct {
 	ChecksKeys   bool // it has run, and its keys are being checked
 	Join         JoinTries
 	Followers    Followers
+	Observation  *traffic.Observation // of what its dynamic SQL uses, if this run has one
 	RanAt        *txn.Participant
 	Origins      []wire.Origin  // of its query's results, if that spans stores
 	Tag          wire.Tag       // of its last run

@@ -145,8 +145,17 @@ func (s *Session) RecordStatement(r *Request, obstacle string) {
 	if s.Traffic.Statement(&s.Tx.Uses, s.Application(), r.Statement, s.pins.temporary) {
 		s.Samples.Add(r.Plan, trial.Sample{Application: s.Application(), Query: r.Query, Login: s.Login, Role: s.Env.Role, Settings: s.Settings})
 	}
+	s.RecordObservation(r)
 	if !r.Alone && s.Tx.IsLate() {
 		s.Tx.Uses.Ran(r.Plan, obstacle)
+	}
+}
+
+// RecordObservation tells it what the statement's dynamic SQL has used, once that is known.
+func (s *Session) RecordObservation(r *Request) {
+	if o := r.Observation; o != nil && o.After.Tag != "" {
+		r.Observation = nil
+		s.Traffic.Observed(s.Application(), r.Statement, o, s.Tx.View.Catalog)
 	}
 }
 

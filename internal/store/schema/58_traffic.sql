@@ -8,3 +8,23 @@ CREATE TABLE cleave.traffic (
     held_ms    float8 NOT NULL DEFAULT 0   -- how long a hot statement has had its rows of late
 ) WITH (fillfactor = 50);
 CREATE INDEX traffic_hot ON cleave.traffic (id) WHERE pattern ? 'hot';
+
+-- This backend's recent uses of the application's relations. A router compares them around a statement with dynamic SQL. Queried says that
+-- the transaction has read one other than for a foreign key, which takes another lock. What DDL has locked is left out, since routers repeat that.
+CREATE FUNCTION cleave.used_relations() RETURNS TABLE (name text, reads bigint, writes bigint, queried boolean)
+LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp SET jit = off AS $$
+BEGIN
+    RETURN QUERY
+    WITH counts AS (
+        SELECT coalesce(i.indrelid, c.oid) AS relation, sum(n.reads)::bigint AS reads, sum(n.writes)::bigint AS writes
+        FROM pg_class c, LATERAL (
+            SELECT CASE c.relkind WHEN 'S' THEN pg_stat_get_xact_blocks_fetched(c.oid) ELSE pg_stat_get_xact_numscans(c.oid) END AS reads,
+                pg_stat_get_xact_tuples_inserted(c.oid) + pg_stat_get_xact_tuples_updated(c.oid) + pg_stat_get_xact_tuples_deleted(c.oid) AS writes OFFSET 0) n
+        LEFT JOIN LATERAL (SELECT indrelid FROM pg_index WHERE indexrelid = c.oid AND n.reads > 0 OFFSET 0) i ON true
+        WHERE c.oid >= 16384 AND n.reads + n.writes > 0 GROUP BY 1),
+    locks AS (SELECT relation, array_agg(mode) AS modes FROM pg_locks WHERE pid = pg_backend_pid() AND mode <> 'SIReadLock' GROUP BY 1)
+    SELECT format('%s.%I', c.relnamespace::regnamespace, c.relname), u.reads, u.writes, coalesce('AccessShareLock' = ANY (modes), false)
+    FROM counts u LEFT JOIN locks USING (relation), LATERAL (SELECT * FROM pg_class WHERE oid = u.relation OFFSET 0) c
+    WHERE c.relkind IN ('r', 'm', 'S') AND c.relpersistence <> 't' AND c.relnamespace <> 'cleave'::regnamespace
+        AND (modes <@ '{AccessShareLock,RowShareLock,RowExclusiveLock}') IS NOT FALSE;
+END $$;
