@@ -111,10 +111,11 @@ func (s *session) settleMost(t *table, l *load) error {
 }
 
 // settleSlice uses up the table's keys in some pages of cleave.parked. No key belongs to two of its parts.
+// The cast keeps the planner from the index, by which each would read all of the table's keys.
 func (s *session) settleSlice(t *table, l *load, from, to int64, parts int) error {
 	var all errgroup.Group
 	for part := range parts {
-		which := fmt.Sprintf(`ctid >= '(%d,0)' AND ctid < '(%d,0)' AND (hashtext(key) & 65535) %% %d = %d`, from, to, parts, part)
+		which := fmt.Sprintf(`relation::bigint = %d AND ctid >= '(%d,0)' AND ctid < '(%d,0)' AND (hashtext(key) & 65535) %% %d = %d`, l.Relation, from, to, parts, part)
 		all.Go(func() error { return s.check(s.writeYielding(l.Relation, l.openIndexed(t)+t.settleSome(true, which))) })
 	}
 	err := all.Wait()

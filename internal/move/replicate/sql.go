@@ -186,10 +186,12 @@ func (t *table) tallyPiece(p piece) string {
 
 // settle uses up a table's parked changes. With a key, their rows are deleted, to be read again. With none, they are
 // applied, but for those that their page's chunk already showed.
-func (t *table) settle(indexed bool) string { return t.settleSome(indexed, "true") }
+func (t *table) settle(indexed bool) string {
+	return t.settleSome(indexed, fmt.Sprint(`relation = `, t.target.OID))
+}
 
 func (t *table) settleSome(indexed bool, which string) string {
-	taken := fmt.Sprintf(`WITH taken AS (DELETE FROM cleave.parked WHERE relation = %d AND %s RETURNING *), `, t.target.OID, which)
+	taken := fmt.Sprintf(`WITH taken AS (DELETE FROM cleave.parked WHERE %s RETURNING *), `, which)
 	if t.keyless() {
 		return byScan + t.usingKeys(taken+fmt.Sprintf(`firsts AS (SELECT array_agg(n ORDER BY n) FROM cleave.chunks WHERE relation = %[1]d), changes AS (
 			SELECT p.key, p.n FROM taken p

@@ -153,7 +153,7 @@ func (s *Session) RecordStatement(r *Request, obstacle string) {
 
 // RecordObservation tells it what the statement's dynamic SQL has used, once that is known.
 func (s *Session) RecordObservation(r *Request) {
-	if o := r.Observation; o != nil && o.After.Tag != "" {
+	if o := r.Observation; o != nil && o.After.Completed() {
 		r.Observation = nil
 		s.Traffic.Observed(s.Application(), r.Statement, o, s.Tx.View.Catalog)
 	}
