@@ -214,8 +214,9 @@ func compareRoles(ctx context.Context, from, to *store.Grant, db querier) (roleC
 }
 
 // RoleScript returns a script for psql that gives the database it runs in the first store's roles, as Roles does.
-// It leaves cleave's login as it is, if that exists there.
-func RoleScript(ctx context.Context, first *pgx.Conn) (string, error) {
+// It leaves cleave's login as it is, if that exists there. Custom settings come apart, since a session that has assigned one
+// to a role reads it as an empty string from then on, and no longer as null.
+func RoleScript(ctx context.Context, first *pgx.Conn) (roles, custom string, _ error) {
 	database, login := rand.Text(), first.Config().User // no name or value holds the former
 	statements, err := roleStatements(ctx, first, database)
 	script := []string{fmt.Sprintf("BEGIN;\nSELECT NOT EXISTS (SELECT FROM pg_catalog.pg_roles WHERE rolname = %s) AS login_is_new \\gset\n", literal.Text(login))}
@@ -232,9 +233,14 @@ func RoleScript(ctx context.Context, first *pgx.Conn) (string, error) {
 		default:
 			script = append(script, sql)
 		}
+		if last := len(script) - 1; customSetting.MatchString(sql) {
+			script, custom = script[:last], custom+script[last]
+		}
 	}
-	return strings.Join(script, "") + "COMMIT;\n", err
+	return strings.Join(script, "") + "COMMIT;\n", custom, err
 }
+
+var customSetting = regexp.MustCompile(`^ALTER ROLE [^'\n]* SET "\w+\.`)
 
 var password = regexp.MustCompile(`PASSWORD '[^']*'`)
 

@@ -68,19 +68,9 @@ const borrowersSQL = namesSQL + `, roots (root) AS (
 		concat_ws(', ', nullif($1, ''), pronamespace::regnamespace, (SELECT string_agg(schema, ', ' ORDER BY schema) FROM favoured WHERE rolsuper OR nspowner = proowner)) path
 	ORDER BY 3`
 
-// usualPath returns the search_path of a session that sets none. Only a superuser is shown the server's.
-func usualPath(ctx context.Context, first *pgx.Conn) (path string, err error) {
-	configured := "NULL"
-	if first.PgConn().ParameterStatus("is_superuser") == "on" {
-		configured = `(SELECT setting FROM pg_file_settings WHERE lower(name) = 'search_path' ORDER BY seqno DESC LIMIT 1)`
-	}
-	err = first.QueryRow(ctx, `SELECT coalesce(cleave.owners_setting(0, 'search_path'), `+configured+`, 'public')`).Scan(&path)
-	return path, err
-}
-
 // lendPaths gives each borrower its search_path as soon as it is made. It returns the statements that take those back, and the path for refreshes.
-func lendPaths(ctx context.Context, first *pgx.Conn, archive *pgdump.Archive, sum *Summary) (back []string, forViews string, _ error) {
-	usual, err := usualPath(ctx, first)
+func lendPaths(ctx context.Context, first *pgx.Conn, given map[string]string, archive *pgdump.Archive, sum *Summary) (back []string, forViews string, _ error) {
+	usual, err := usualPath(ctx, first, given)
 	if err != nil {
 		return nil, "", err
 	}
