@@ -48,6 +48,8 @@ Partial segments are no longer pushed: no restore reads them, and a second versi
 
 Left: a restore has no checkpointer, so it needs room for all the log that it replays. That was not tried.
 
+That proof still took pgBackRest's word for a backup. [One holder](one-holder.md) says why it cannot.
+
 ## Where points are kept
 
 They were files put with `repo-put`, which 2.60 no longer has. `annotate` would rewrite `backup.info` from a mover's machine while a node's backup does, and their locks are local.

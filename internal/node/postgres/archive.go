@@ -5,11 +5,14 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"iter"
 	"net"
 	"os"
 	"path/filepath"
 	"strconv"
 	"strings"
+
+	"github.com/jackc/pgx/v5"
 
 	"cleave/internal/base/config"
 	"cleave/internal/node/wal"
@@ -80,6 +83,18 @@ func System(n config.Node) (system uint64, _ error) {
 	return system, err
 }
 
+// Major returns the major version of the database on a node of this machine, or 0.
+func Major(n config.Node) int {
+	text, _ := os.ReadFile(filepath.Join(n.Dir, "data", "PG_VERSION"))
+	major, _ := strconv.Atoi(strings.TrimSpace(string(text)))
+	return major
+}
+
+// Connect opens a session in the application's database of a node.
+func Connect(ctx context.Context, c *config.Cluster, n config.Node) (*pgx.Conn, error) {
+	return connectTo(ctx, c, n.Postgres, c.Database)
+}
+
 // NoteStanza has a node archive to a stanza whose name begins with the usual one.
 func NoteStanza(c *config.Cluster, sc config.Store, n config.Node, stanza string) error {
 	return errors.Join(writeFile(filepath.Join(n.Dir, stanzaNote), strings.TrimPrefix(stanza, c.Archive.StanzaOf(sc))), writeArchiveScript(c, sc, n))
@@ -115,13 +130,18 @@ func FreeArchiver(n config.Node, inherit func() error) error {
 type Recovery struct {
 	Name     string // see Restored
 	From     pgbackrest.Options
+	Repo     int // that has the backup
 	Backup   string
+	Spares   iter.Seq2[string, []byte] // files of the log that are taken before the archive's
 	Point    string
 	Timeline uint32
 	Then     string // one line of SQL, for the application's database
 }
 
-const restoredNote = "cleave_restored"
+const (
+	restoredNote = "cleave_restored"
+	spare        = ".spare" // follows such a file's name in pg_wal, during a restore
+)
 
 // Restored returns the name of the recovery that a node's data comes from, if any.
 func Restored(n config.Node) string {
@@ -133,20 +153,30 @@ func Restored(n config.Node) string {
 func (s *Server) Restore(ctx context.Context, r Recovery) error {
 	return s.build(func(dir string) error {
 		from := r.From.With("pg1-path", dir).With("lock-path", s.path("pgbackrest")).With("spool-path", s.path("pgbackrest"))
-		if _, err := from.Run(ctx, "restore", "--set="+r.Backup); err != nil {
+		if err := from.Do(ctx, "restore", fmt.Sprint("--repo=", r.Repo), "--set="+r.Backup); err != nil {
 			return err
+		}
+		for name, content := range r.Spares {
+			if err := writeFile(filepath.Join(dir, "pg_wal", name+spare), string(content)); err != nil {
+				return err
+			}
 		}
 		restored := &Server{data: dir, log: wal.Dir(filepath.Join(dir, "pg_wal"))}
 		if err := errors.Join(restored.undoAlterSystem(), restored.dropPreparedInBackup(ctx, from)); err != nil {
 			return err
 		}
-		err := s.singleIn(ctx, dir, s.cluster.Database, r.Then+"\n", "restore_command="+strings.ReplaceAll(from.Shell(), "%", "%%")+" archive-get %f %p",
+		get := "cp pg_wal/%f" + spare + " %p 2>/dev/null || exec " + strings.ReplaceAll(from.Shell(), "%", "%%") + " archive-get %f %p"
+		err := s.singleIn(ctx, dir, s.cluster.Database, r.Then+"\n", "restore_command="+get,
 			"recovery_target_name="+r.Point, fmt.Sprint("recovery_target_timeline=", r.Timeline), "recovery_target_action=promote",
 			"hot_standby=off", "password_encryption=scram-sha-256", "default_transaction_read_only=off", "search_path=pg_catalog", "log_min_error_statement=panic", "log_statement=none")
 		if err != nil {
 			return err
 		}
-		return errors.Join(os.RemoveAll(s.path(archivedNote)), writeFile(s.path("founding"), ""), writeFile(filepath.Join(dir, restoredNote), r.Name))
+		spares, _ := filepath.Glob(filepath.Join(dir, "pg_wal", "*"+spare))
+		for _, file := range spares {
+			err = errors.Join(err, os.Remove(file))
+		}
+		return errors.Join(err, os.RemoveAll(s.path(archivedNote)), writeFile(s.path("founding"), ""), writeFile(filepath.Join(dir, restoredNote), r.Name))
 	})
 }
 
@@ -167,7 +197,14 @@ func (s *Server) dropPreparedInBackup(ctx context.Context, from pgbackrest.Optio
 	const longestCheckpoint = 256 // its record may end in the next segment
 	for _, at := range []wal.LSN{checkpoint, checkpoint + longestCheckpoint} {
 		name := wal.History{{Timeline: uint32(timeline)}}.SegmentFile(at)
-		if _, err := from.Run(ctx, "archive-get", name, filepath.Join(string(s.log), name)); err != nil && at == checkpoint {
+		file := filepath.Join(string(s.log), name)
+		content, err := os.ReadFile(file + spare)
+		if err == nil {
+			err = writeFile(file, string(content))
+		} else {
+			_, err = from.Run(ctx, "archive-get", name, file)
+		}
+		if err != nil && at == checkpoint {
 			return err
 		}
 	}

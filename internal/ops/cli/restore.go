@@ -151,13 +151,7 @@ func pgbackrestCommand(a *app) *cobra.Command {
 			if err != nil {
 				return err
 			}
-			options, err := recovery.Login(cmd.Context(), c, args[0])
-			if err != nil {
-				return err
-			}
-			run := options.With("log-level-stderr", "info").Command(cmd.Context(), args[1:]...)
-			run.Stdout, run.Stderr = cmd.OutOrStdout(), cmd.ErrOrStderr()
-			return run.Run()
+			return recovery.Run(cmd.Context(), c, args[0], args[1:], cmd.OutOrStdout(), cmd.ErrOrStderr())
 		},
 	}
 }

@@ -1,6 +1,7 @@
 package recovery
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -17,33 +18,45 @@ import (
 // errLacks says that the repository could be read, and does not have what a restore needs.
 var errLacks = errors.New("the archive lacks")
 
-// A holding is what the repository has of one database. It reads each part of that once.
-// pgBackRest itself reports only the first and the last segment, whatever lies between them.
+// A holding is what one repository has of one database. It reads each part of that once.
+// pgBackRest itself reports only the first and the last segment, whatever lies between them, and lists a backup whatever is left of it.
 type holding struct {
 	options   pgbackrest.Options
+	repo      pgbackrest.Repo
 	stanza    string
-	folder    string // of the log
+	place     string // the stanza and the repository, for messages
+	folder    string // of the log, if the repository knows the database
 	backups   []pgbackrest.Backup
 	folders   map[string]map[string][]string // the versions of each file, by their checksums
+	spares    map[string]string              // their paths, by segment and checksum
 	histories map[uint32]wal.History
+	missing   map[string]string // a file that each backup lacks, if any
 }
 
-// holding takes a system identifier.
-func (r Repository) holding(stanza string, info pgbackrest.Stanza, system uint64) *holding {
-	h := &holding{stanza: stanza, backups: info.BackupsOf(system), folders: map[string]map[string][]string{}, histories: map[uint32]wal.History{}}
-	archive := info.ArchiveOf(system)
-	h.options = r.stanza(stanza).With("repo", fmt.Sprint(archive.Database.Repo))
-	if archive.ID != "" {
-		h.folder = path.Join("archive", stanza, archive.ID)
+// holdings takes a system identifier, and leaves out the repositories that cannot be read.
+func (r Repository) holdings(stanza string, info pgbackrest.Stanza, system uint64) (all []*holding) {
+	for _, repo := range info.Readable() {
+		h := &holding{
+			options: r.stanza(stanza).With("repo", fmt.Sprint(repo.Key)), repo: repo, stanza: stanza, place: "stanza " + stanza,
+			backups: info.BackupsOf(system, repo.Key), folders: map[string]map[string][]string{}, spares: map[string]string{},
+			histories: map[uint32]wal.History{}, missing: map[string]string{},
+		}
+		if len(info.Repos) > 1 {
+			h.place += fmt.Sprint(" of repository ", repo.Key)
+		}
+		if id := info.ArchiveOf(system, repo.Key).ID; id != "" {
+			h.folder = path.Join("archive", stanza, id)
+		}
+		all = append(all, h)
 	}
-	return h
+	return all
 }
 
 // stanzaOf returns the stanza for the database that a store now is. A managed store that was taken out and has come back
 // empty gets another, so the points of its earlier life can still be restored.
 func (r Repository) stanzaOf(ctx context.Context, c *config.Cluster, sc config.Store, system uint64) (string, pgbackrest.Stanza, error) {
 	name := c.Archive.StanzaOf(sc)
-	info, err := r.stanza(name).Info(ctx)
+	info, err := r.infoOfAll(ctx, name)
 	if err != nil || info.System() == system {
 		return name, info, err
 	}
@@ -54,11 +67,17 @@ func (r Repository) stanzaOf(ctx context.Context, c *config.Cluster, sc config.S
 		return name, info, err
 	}
 	later := fmt.Sprint(name, "-", system)
-	own, err := r.stanza(later).Info(ctx)
+	own, err := r.infoOfAll(ctx, later)
 	if info.System() == 0 && own.System() == 0 {
 		return name, info, err
 	}
 	return later, own, err
+}
+
+// infoOfAll fails if any repository cannot be read. Only a restore can do without one.
+func (r Repository) infoOfAll(ctx context.Context, stanza string) (pgbackrest.Stanza, error) {
+	info, err := r.stanza(stanza).Info(ctx)
+	return info, cmp.Or(err, info.Unreadable())
 }
 
 var archivedFile = regexp.MustCompile(`^(?:([0-9A-F]{24})-([0-9a-f]{40})(?:\.\w+)?|([0-9A-F]{8}\.history))$`)
@@ -78,6 +97,8 @@ func (h *holding) checksum(ctx context.Context, file string) (string, error) {
 		for name := range strings.FieldsSeq(string(out)) {
 			if m := archivedFile.FindStringSubmatch(name); m != nil {
 				files[m[1]+m[3]] = slices.Compact(append(files[m[1]+m[3]], m[2]))
+			} else if m := spareFile.FindStringSubmatch(name); m != nil {
+				h.spares[m[1]+m[2]] = path.Join(folder, name)
 			}
 		}
 		h.folders[folder] = files
@@ -85,7 +106,7 @@ func (h *holding) checksum(ctx context.Context, file string) (string, error) {
 	if versions := h.folders[folder][file]; len(versions) == 1 { // it gives out neither of two
 		return versions[0], nil
 	}
-	return "", fmt.Errorf("%w %s in stanza %s", errLacks, file, h.stanza)
+	return "", fmt.Errorf("%w %s in %s", errLacks, file, h.place)
 }
 
 func (h *holding) history(ctx context.Context, timeline uint32) (_ wal.History, err error) {
@@ -104,34 +125,95 @@ func (h *holding) history(ctx context.Context, timeline uint32) (_ wal.History, 
 	return h.histories[timeline], err
 }
 
-// lastBackup returns the last that a log continues, and where its recovery begins. A deposed primary can finish one that it does not.
-func (h *holding) lastBackup(history wal.History, before wal.LSN) (pgbackrest.Backup, wal.LSN, error) {
-	for _, b := range slices.Backward(h.backups) {
-		stop, err := wal.ParseLSN(b.LSN.Stop)
-		if end := (wal.Position{Timeline: timelineOf(b.Archive.Stop), LSN: stop}); err == nil && history.Contains(end) && stop < before {
-			start, err := wal.ParseLSN(b.LSN.Start)
-			return b, start, err
-		}
-	}
-	return pgbackrest.Backup{}, 0, fmt.Errorf("%w an earlier backup in stanza %s", errLacks, h.stanza)
+// A base is a backup, and where its recovery begins.
+type base struct {
+	pgbackrest.Backup
+	start wal.LSN
 }
 
-// backupFor names the backup from which a place can be restored, having seen every file that this needs.
-func (h *holding) backupFor(ctx context.Context, at Place) (string, error) {
-	history, err := h.history(ctx, at.Position.Timeline)
-	if err != nil {
-		return "", err
-	}
-	b, start, err := h.lastBackup(history, at.Position.LSN)
-	if err != nil {
-		return "", err
-	}
-	for _, file := range history.Segments(start, at.Position.LSN, at.SegmentSize) {
-		if sum, err := h.checksum(ctx, file); err != nil {
-			return "", err
-		} else if file == at.Segment && at.Checksum != "" && sum != at.Checksum {
-			return "", fmt.Errorf("%w this store's %s: stanza %s has another file of that name", errLacks, file, h.stanza)
+// bases returns the backups that a log continues, newest first. A deposed primary can finish one that it does not.
+func (h *holding) bases(history wal.History, before wal.LSN) (all []base) {
+	for _, b := range slices.Backward(h.backups) {
+		start, errStart := wal.ParseLSN(b.LSN.Start)
+		stop, errStop := wal.ParseLSN(b.LSN.Stop)
+		if errStart == nil && errStop == nil && stop < before && history.Contains(wal.Position{Timeline: timelineOf(b.Archive.Stop), LSN: stop}) {
+			all = append(all, base{b, start})
 		}
 	}
-	return b.Label, nil
+	return all
+}
+
+// whole says which file a backup lacks.
+func (h *holding) whole(ctx context.Context, label string) error {
+	file, known := h.missing[label]
+	if !known {
+		var err error
+		if file, err = h.options.MissingFile(ctx, h.stanza, label); err != nil {
+			return err
+		}
+		h.missing[label] = file
+	}
+	if file != "" {
+		return fmt.Errorf("%w the file %s of backup %s in %s", errLacks, file, label, h.place)
+	}
+	return nil
+}
+
+// firstWhole passes over the backups that lack files.
+func (h *holding) firstWhole(ctx context.Context, bases []base) (base, error) {
+	var lack error
+	for _, b := range bases {
+		err := h.whole(ctx, b.Label)
+		if !errors.Is(err, errLacks) {
+			return b, err
+		}
+		lack = cmp.Or(lack, err)
+	}
+	return base{}, cmp.Or(lack, fmt.Errorf("%w an earlier backup in %s", errLacks, h.place))
+}
+
+// A source is what one store is restored from.
+type source struct {
+	held       *holding
+	label      string
+	badPages   bool
+	hasHistory bool // PostgreSQL does without that on the backup's own timeline, and pgBackRest's expiry counts on it
+}
+
+// sourceFor returns the backup from which a place can be restored, having seen every file that this needs.
+// One with bad page checksums is the last resort, since an earlier one and the log give those pages as they should be.
+func (h *holding) sourceFor(ctx context.Context, at Place) (source, error) {
+	history, noHistory := h.history(ctx, at.Position.Timeline)
+	if errors.Is(noHistory, errLacks) {
+		history = wal.History{{Timeline: at.Position.Timeline}}
+	} else if noHistory != nil {
+		return source{}, noHistory
+	}
+	bases := h.bases(history, at.Position.LSN)
+	if len(bases) == 0 && noHistory != nil {
+		return source{}, noHistory
+	}
+	b, err := h.reaching(ctx, at, history, bases)
+	if err == nil && b.Error {
+		if sound, err := h.reaching(ctx, at, history, slices.DeleteFunc(bases, func(b base) bool { return b.Error })); err == nil {
+			b = sound
+		}
+	}
+	return source{h, b.Label, b.Error, noHistory == nil}, err
+}
+
+// reaching returns the first whole backup, if the log is there from it up to a place.
+func (h *holding) reaching(ctx context.Context, at Place, history wal.History, bases []base) (base, error) {
+	b, err := h.firstWhole(ctx, bases)
+	if err != nil {
+		return b, err
+	}
+	for _, file := range history.Segments(b.start, at.Position.LSN, at.SegmentSize) {
+		if sum, err := h.checksum(ctx, file); err != nil {
+			return b, err
+		} else if file == at.Segment && at.Checksum != "" && sum != at.Checksum {
+			return b, fmt.Errorf("%w this store's %s: %s has another file of that name", errLacks, file, h.place)
+		}
+	}
+	return b, nil
 }

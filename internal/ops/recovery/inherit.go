@@ -26,14 +26,10 @@ type shelf struct {
 
 // inherit archives what the last primary had yet to push. That one may be paused in mid-push, and wake at any time. pgBackRest gives
 // both the same draft for a segment, and with a cipher their bytes differ. So drafts are removed first, and each segment is read back.
-func (k *keeper) inherit(ctx context.Context, stanza string, history wal.History) error {
-	info, err := k.repo.stanza(stanza).Info(ctx)
-	if err != nil || len(info.Archives) == 0 {
-		return err
-	}
+func (k *keeper) inherit(ctx context.Context, history wal.History, holdings []*holding) error {
 	var shelves []shelf
-	for _, a := range info.Archives {
-		s := shelf{postgres.Archiver(k.cluster, k.store, k.node).With("repo", fmt.Sprint(a.Database.Repo)), path.Join("archive", stanza, a.ID)}
+	for _, held := range holdings {
+		s := shelf{postgres.Archiver(k.cluster, k.store, k.node).With("repo", fmt.Sprint(held.repo.Key)), held.folder}
 		if err := s.remove(ctx, "", `(-[0-9a-f]{40}[.a-z0-9]*|\.history)\.pgbackrest\.tmp$`); err != nil {
 			return err
 		}
@@ -41,7 +37,7 @@ func (k *keeper) inherit(ctx context.Context, stanza string, history wal.History
 	}
 	for _, file := range k.segments.Waiting() {
 		if start, other := wal.SegmentStart(file); other == nil && file == history.SegmentFile(start) && start+wal.SegmentSize <= history.Start().LSN {
-			if err := k.pushWhole(ctx, stanza, shelves, file); err != nil {
+			if err := k.pushWhole(ctx, holdings, shelves, file); err != nil {
 				return err
 			}
 		}
@@ -51,11 +47,11 @@ func (k *keeper) inherit(ctx context.Context, stanza string, history wal.History
 
 const duplicateError = 45 // pgBackRest's exit code
 
-func (k *keeper) pushWhole(ctx context.Context, stanza string, shelves []shelf, file string) error {
+func (k *keeper) pushWhole(ctx context.Context, holdings []*holding, shelves []shelf, file string) error {
 	content, _ := os.ReadFile(filepath.Join(string(k.segments.Dir), file)) // PostgreSQL removes one that no restore needs
 	for again := len(content) > 0; again; {
 		again = false
-		err := k.repo.push(ctx, stanza, file, content)
+		err := k.push(ctx, holdings, file, content)
 		if exit, ok := errors.AsType[*exec.ExitError](err); ok && exit.ExitCode() == duplicateError {
 			return nil // the archiver will say so
 		} else if err != nil {

@@ -6,6 +6,8 @@ import (
 	"fmt"
 	"log/slog"
 	"math"
+	"os"
+	"path/filepath"
 	"slices"
 	"time"
 
@@ -13,34 +15,13 @@ import (
 	"cleave/internal/node"
 	"cleave/internal/node/postgres"
 	"cleave/internal/node/wal"
-	"cleave/internal/pg/pgbackrest"
 )
 
 const (
-	fullEvery     = 7 // backups; those between have what has changed since the last full one
 	checkEvery    = time.Minute
 	gapPatience   = 10 * time.Second // for a node that has a missing segment to come back
 	fetchPatience = 5 * time.Second
 )
-
-// noTimeouts lifts those that are meant for applications.
-const noTimeouts = "PGOPTIONS=-c statement_timeout=0 -c lock_timeout=0 -c idle_session_timeout=0"
-
-// Login returns the options with which pgBackRest can back up a node of this machine.
-func Login(ctx context.Context, c *config.Cluster, name string) (pgbackrest.Options, error) {
-	sc, i, err := node.Find(c, name)
-	if err != nil {
-		return nil, err
-	}
-	password := c.Secrets().InUse.Password()
-	if len(c.Secrets().Accepted()) > 1 {
-		if password, err = postgres.Password(ctx, c, sc.Nodes[i]); err != nil {
-			return nil, err
-		}
-	}
-	_, err = Open(c, c.Archive.Name)
-	return append(postgres.Archiver(c, sc, sc.Nodes[i]), "PGPASSWORD="+password, noTimeouts), err
-}
 
 // A keeper does one node's part for the archive.
 type keeper struct {
@@ -49,9 +30,10 @@ type keeper struct {
 	node     config.Node
 	repo     Repository
 	segments postgres.Segments
-	term     uint64    // in which it was last the primary
-	next     time.Time // of the primary's next check
-	gapSince time.Time
+	term     uint64            // in which it was last the primary
+	next     time.Time         // of the primary's next check
+	gapSince map[int]time.Time // by repository
+	failed   map[int]failedBackup
 }
 
 // KeepBackups runs beside a node until ctx ends, if the cluster has an archive. A primary backs its store up and fills the
@@ -68,7 +50,8 @@ func KeepBackups(ctx context.Context, c *config.Cluster, name string) {
 		switch {
 		case err != nil:
 		case self.Role == node.Primary && (self.Term != k.term || time.Now().After(k.next)):
-			if k.next, err = (time.Time{}), k.lead(ctx, self); err == nil {
+			k.next = time.Time{}
+			if err = duringTerm(ctx, c, k.node, self.Term, func(ctx context.Context) error { return k.lead(ctx, self) }); err == nil {
 				k.next = time.Now().Add(checkEvery)
 			}
 		case self.Role == node.Standby && len(k.segments.Waiting()) > 0:
@@ -78,8 +61,8 @@ func KeepBackups(ctx context.Context, c *config.Cluster, name string) {
 	})
 }
 
-// look returns the node's history, and what the repository has of it.
-func (k *keeper) look(ctx context.Context, self *node.Report) (wal.History, *holding, error) {
+// look returns the node's history, and what each repository has of it.
+func (k *keeper) look(ctx context.Context, self *node.Report) (wal.History, []*holding, error) {
 	system, err := postgres.System(k.node)
 	if err != nil {
 		return nil, nil, err
@@ -89,31 +72,42 @@ func (k *keeper) look(ctx context.Context, self *node.Report) (wal.History, *hol
 		return nil, nil, err
 	}
 	history, err := k.segments.History(uint32(self.Term))
-	return history, k.repo.holding(stanza, info, system), errors.Join(err, postgres.NoteStanza(k.cluster, k.store, k.node, stanza))
+	return history, k.repo.holdings(stanza, info, system), errors.Join(err, postgres.NoteStanza(k.cluster, k.store, k.node, stanza))
 }
 
-// follow lets go of the log up to the first segment that a restore could need, and that the repository lacks.
+// follow lets go of the log up to the first segment that a restore could need, and that a repository lacks.
 func (k *keeper) follow(ctx context.Context, self *node.Report) error {
-	history, held, err := k.look(ctx, self)
+	history, holdings, err := k.look(ctx, self)
 	if err != nil {
 		return err
 	}
-	_, needed, _ := held.lastBackup(history, math.MaxUint64)
-	var last string
-	for _, file := range k.segments.Waiting() {
-		if start, other := wal.SegmentStart(file); other == nil && file == history.SegmentFile(start) && start+wal.SegmentSize > needed {
-			if _, err := held.checksum(ctx, file); errors.Is(err, errLacks) {
-				break
-			} else if err != nil {
-				return err
+	archived := k.segments.Waiting()
+	for _, held := range holdings {
+		var needed wal.LSN
+		if bases := held.bases(history, math.MaxUint64); len(bases) > 0 {
+			needed = bases[0].start
+		}
+		for i, file := range archived {
+			if start, other := wal.SegmentStart(file); other == nil && file == history.SegmentFile(start) && start+wal.SegmentSize > needed {
+				if _, err := held.checksum(ctx, file); errors.Is(err, errLacks) {
+					archived = archived[:i]
+					break
+				} else if err != nil {
+					return err
+				}
 			}
 		}
-		last = file
 	}
-	return postgres.NoteArchived(k.node, last)
+	if len(archived) == 0 {
+		return postgres.NoteArchived(k.node, "")
+	}
+	return postgres.NoteArchived(k.node, archived[len(archived)-1])
 }
 
-// lead sees to it that the repository has a recent backup, and all the log since.
+// errWaits says that a gap may yet be filled, which is no news for `cleave status`.
+var errWaits = errors.New("waiting for a segment")
+
+// lead does a primary's check, and leaves the outcome in the store.
 func (k *keeper) lead(ctx context.Context, self *node.Report) error {
 	if self.Term != k.term {
 		history, err := k.segments.History(uint32(self.Term))
@@ -123,32 +117,69 @@ func (k *keeper) lead(ctx context.Context, self *node.Report) error {
 		if err != nil {
 			return err
 		}
-		k.term, k.gapSince = self.Term, time.Time{}
+		k.term, k.gapSince, k.failed = self.Term, map[int]time.Time{}, map[int]failedBackup{}
 	}
-	history, held, err := k.look(ctx, self)
-	if err == nil {
-		err = postgres.FreeArchiver(k.node, func() error { return k.inherit(ctx, held.stanza, history) })
-	}
-	if err != nil {
-		return err
-	}
-	last, start, err := held.lastBackup(history, math.MaxUint64)
-	if err != nil {
-		return k.backUp(ctx, held, "it has none")
-	}
-	switch err := k.fill(ctx, held, history, start, wal.LSN(self.Position)); {
-	case !errors.Is(err, errLacks):
-		if k.gapSince = (time.Time{}); age(last) < k.cluster.Archive.BackupInterval() {
-			return err
+	var trouble, waits error
+	history, holdings, err := k.prepare(ctx, self)
+	for _, held := range holdings {
+		if err := k.keep(ctx, self, history, held); errors.Is(err, errWaits) {
+			waits = err
+		} else {
+			trouble = errors.Join(trouble, err)
 		}
-		return k.backUp(ctx, held, "one is due")
-	case k.gapSince.IsZero():
-		k.gapSince = time.Now()
+	}
+	trouble = errors.Join(err, trouble)
+	return errors.Join(trouble, waits, k.noteTrouble(ctx, trouble))
+}
+
+// prepare is look, once every repository has the stanza and the archiver may push.
+func (k *keeper) prepare(ctx context.Context, self *node.Report) (wal.History, []*holding, error) {
+	history, holdings, err := k.look(ctx, self)
+	if err == nil && slices.ContainsFunc(holdings, (*holding).unknown) {
+		if err = k.createStanza(ctx, holdings); err == nil {
+			history, holdings, err = k.look(ctx, self)
+		}
+	}
+	if err == nil {
+		err = postgres.FreeArchiver(k.node, func() (err error) {
+			if err = k.inherit(ctx, history, holdings); err == nil {
+				history, holdings, err = k.look(ctx, self)
+			}
+			return err
+		})
+	}
+	if err == nil {
+		err = k.noteRepositories(ctx, holdings)
+	}
+	if err != nil {
+		return nil, nil, err
+	}
+	return history, holdings, nil
+}
+
+// keep sees to it that a repository has a recent backup, and all the log since.
+func (k *keeper) keep(ctx context.Context, self *node.Report, history wal.History, held *holding) error {
+	last, err := held.firstWhole(ctx, held.bases(history, math.MaxUint64))
+	if errors.Is(err, errLacks) {
+		return k.backUp(ctx, self, held, err)
+	} else if err != nil {
 		return err
-	case time.Since(k.gapSince) < gapPatience:
-		return err
+	}
+	repo := held.repo.Key
+	switch err := k.fill(ctx, held, history, last.start, wal.LSN(self.Position)); {
+	case !errors.Is(err, errLacks):
+		if delete(k.gapSince, repo); age(last.Backup) < k.cluster.Archive.BackupInterval() {
+			delete(k.failed, repo)
+			return errors.Join(err, badPages(held, last.Backup))
+		}
+		return k.backUp(ctx, self, held, errDue)
+	case k.gapSince[repo].IsZero():
+		k.gapSince[repo] = time.Now()
+		fallthrough
+	case time.Since(k.gapSince[repo]) < gapPatience:
+		return fmt.Errorf("%w: %w", errWaits, err)
 	default:
-		return k.backUp(ctx, held, err.Error())
+		return k.backUp(ctx, self, held, err)
 	}
 }
 
@@ -156,6 +187,9 @@ func (k *keeper) lead(ctx context.Context, self *node.Report) error {
 // before its start, and a crash or a broken stream leaves segments that were never marked for the archive.
 func (k *keeper) fill(ctx context.Context, held *holding, history wal.History, from, to wal.LSN) error {
 	waiting := k.segments.Waiting()
+	if err := k.fillHistory(ctx, held, history, waiting); err != nil {
+		return err
+	}
 	for start, file := range history.Segments(from, to-to%wal.SegmentSize, wal.SegmentSize) {
 		if _, waits := slices.BinarySearch(waiting, file); waits {
 			continue
@@ -167,13 +201,26 @@ func (k *keeper) fill(ctx context.Context, held *holding, history wal.History, f
 				return fmt.Errorf("%w, and no node gives it: %w", err, failed)
 			}
 			slog.Info("filling a gap in the archive", "segment", file)
-			err = k.repo.push(ctx, held.stanza, file, content)
+			err = k.push(ctx, []*holding{held}, file, content)
 		}
 		if err != nil {
 			return err
 		}
 	}
 	return nil
+}
+
+// fillHistory does the same for the timeline's history file, which PostgreSQL pushes once. A new repository has none.
+func (k *keeper) fillHistory(ctx context.Context, held *holding, history wal.History, waiting []string) error {
+	file := wal.HistoryFile(history.Start().Timeline)
+	if _, err := held.checksum(ctx, file); !errors.Is(err, errLacks) || slices.Contains(waiting, file) {
+		return nil
+	}
+	content, err := os.ReadFile(filepath.Join(string(k.segments.Dir), file))
+	if err != nil { // the first timeline has none
+		return nil
+	}
+	return k.repo.push(ctx, held.stanza, file, content)
 }
 
 // fetch asks the node first that answered last.
@@ -188,26 +235,4 @@ func (k *keeper) fetch(ctx context.Context, history wal.History, start wal.LSN) 
 		failures = errors.Join(failures, fmt.Errorf("%s: %w", n.Name, err))
 	}
 	return nil, failures
-}
-
-func age(b pgbackrest.Backup) time.Duration { return time.Since(time.Unix(b.Timestamp.Stop, 0)) }
-
-// backUp resumes no backup, since that may have been of another node, and pgBackRest would go by the files' sizes and times.
-func (k *keeper) backUp(ctx context.Context, held *holding, because string) error {
-	options, err := Login(ctx, k.cluster, k.node.Name)
-	if err != nil {
-		return err
-	}
-	if _, err := options.Run(ctx, "stanza-create"); err != nil {
-		return err
-	}
-	kind := "full"
-	if slices.ContainsFunc(held.backups, func(b pgbackrest.Backup) bool {
-		return b.Type == "full" && age(b) < fullEvery*k.cluster.Archive.BackupInterval()
-	}) {
-		kind = "diff"
-	}
-	slog.Info("backing up the store", "type", kind, "because", because)
-	_, err = options.Run(ctx, "backup", "--type="+kind, "--start-fast", "--no-resume")
-	return err
 }

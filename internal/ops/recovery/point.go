@@ -56,7 +56,7 @@ func NewTaker(c *config.Cluster, stores *store.Set) (*Taker, error) {
 	return &Taker{c, stores, cut.New(stores, barrier.New(stores)), repo}, err
 }
 
-// errOvertaken says that a point lies behind a gap in a store's log, which a later backup has since made good.
+// errOvertaken says that a point lies behind a gap in a store's log or a damaged backup, which a later backup has since made good.
 var errOvertaken = errors.New("a later backup has overtaken the point")
 
 // Take returns a new point once it can be restored. The first store keeps the outcome for `cleave status`, and until then what it waits for.
@@ -125,10 +125,25 @@ func (t *Taker) placeOf(ctx context.Context, s *store.Store) (Place, error) {
 	}
 	at.System = uint64(system)
 	stanza, info, err := t.repo.stanzaOf(ctx, t.cluster, s.Config, at.System)
-	if at.Stanza = stanza; err == nil && len(info.BackupsOf(at.System)) == 0 {
-		err = fmt.Errorf("store %s has no backup in stanza %s yet; an external store's is yours to take, and a managed primary's log says if one has failed", s.Name, stanza)
+	if at.Stanza = stanza; err != nil {
+		return at, err
 	}
-	return at, err
+	return at, at.inEach(t.repo.holdings(stanza, info, at.System), func(held *holding) error {
+		if len(held.backups) > 0 {
+			return nil
+		}
+		return fmt.Errorf("store %s has no backup in %s yet; an external store's is yours to take, and `cleave status` says if a managed store's has failed", s.Name, held.place)
+	})
+}
+
+// inEach demands something of every repository. For an external store one is enough, since its owner says where its backups go.
+func (at Place) inEach(holdings []*holding, demand func(*holding) error) (err error) {
+	for _, held := range holdings {
+		if err = demand(held); (err == nil) == at.External {
+			break
+		}
+	}
+	return err
 }
 
 // A writer puts a point into one store's log.
@@ -252,16 +267,18 @@ func (t *Taker) awaitArchive(ctx context.Context, p Point) error {
 
 // archived says why a place cannot be restored.
 func (t *Taker) archived(ctx context.Context, at Place) error {
-	info, err := t.repo.stanza(at.Stanza).Info(ctx)
+	info, err := t.repo.infoOfAll(ctx, at.Stanza)
 	if err != nil {
 		return err
 	}
-	held := t.repo.holding(at.Stanza, info, at.System)
-	if _, err = held.checksum(ctx, at.Segment); err == nil { // which comes last, and is quickly seen
-		_, err = held.backupFor(ctx, at)
-	}
-	if errors.Is(err, errLacks) && slices.ContainsFunc(held.backups, func(b pgbackrest.Backup) bool { return b.Archive.Start > at.Segment }) {
-		return errOvertaken
-	}
-	return err
+	return at.inEach(t.repo.holdings(at.Stanza, info, at.System), func(held *holding) error {
+		_, err := held.checksum(ctx, at.Segment) // which comes last, and is quickly seen
+		if err == nil {
+			_, err = held.sourceFor(ctx, at)
+		}
+		if errors.Is(err, errLacks) && slices.ContainsFunc(held.backups, func(b pgbackrest.Backup) bool { return b.Archive.Stop >= at.Segment }) {
+			return errOvertaken
+		}
+		return err
+	})
 }

@@ -8,6 +8,8 @@ import (
 	"errors"
 	"fmt"
 	"hash/crc32"
+	"log/slog"
+	"maps"
 	"os"
 	"path"
 	"path/filepath"
@@ -34,9 +36,9 @@ type Point struct {
 
 	Spoiled string `json:"-"` // why it can no longer be restored
 
-	file    []string // what repo-get takes for it
-	roll    string   // a hash of its stanzas, from the file's name; none before store format 9
-	backups []string // for each store
+	files   [][]string // what repo-get takes for it, in each repository
+	roll    string     // a hash of its stanzas, from the file's name; none before store format 9
+	sources []source   // for each store
 }
 
 // Place is where a point is in one store's log.
@@ -88,32 +90,55 @@ func (r Repository) List(ctx context.Context) ([]Point, error) {
 	}
 	err = s.judge(ctx, points)
 	for i := range points {
-		points[i].Stores, points[i].backups = nil, nil
+		points[i].Stores, points[i].sources = nil, nil
 	}
 	return points, err
 }
 
+// files finds the points in every repository that can be read.
 func (r Repository) files(ctx context.Context) ([]Point, error) {
-	out, err := r.options.Run(ctx, "repo-ls", "--recurse", "--filter="+regexp.QuoteMeta(r.ending())+"$", "archive")
-	points := []Point{}
+	info, err := r.stanza(r.name).Info(ctx) // any name will do
+	if err != nil {
+		return nil, err
+	}
+	if err := info.Unreadable(); err != nil {
+		slog.Warn("the points that only this repository has are left out", "error", err)
+	}
+	byName := map[string]Point{}
+	for _, repo := range info.Readable() {
+		found, err := r.filesIn(ctx, fmt.Sprint("--repo=", repo.Key))
+		if err != nil {
+			return nil, err
+		}
+		for _, p := range found {
+			p.files = append(byName[p.Name].files, p.files...)
+			byName[p.Name] = p
+		}
+	}
+	points := slices.AppendSeq([]Point{}, maps.Values(byName))
+	slices.SortFunc(points, func(a, b Point) int { return a.Time.Compare(b.Time) })
+	return points, nil
+}
+
+func (r Repository) filesIn(ctx context.Context, repo string) (points []Point, _ error) {
+	out, err := r.options.Run(ctx, "repo-ls", repo, "--recurse", "--filter="+regexp.QuoteMeta(r.ending())+"$", "archive")
 	for file := range strings.FieldsSeq(string(out)) {
 		_, name, _ := strings.Cut(strings.TrimSuffix(path.Base(file), r.ending()), ".")
 		name, roll, _ := strings.Cut(name, "_")
 		if at, err := time.Parse(nameLayout, name); err == nil {
 			stanza, _, _ := strings.Cut(file, "/") // which may have a passphrase of its own
-			points = append(points, Point{Name: name, Time: at, roll: roll, file: []string{"--stanza=" + stanza, path.Join("archive", file)}})
+			points = append(points, Point{Name: name, Time: at, roll: roll, files: [][]string{{repo, "--stanza=" + stanza, path.Join("archive", file)}}})
 		}
 	}
 	folder := path.Join("cleave", r.name) // where store format 6 kept them
 	if err == nil {
-		out, err = r.options.Run(ctx, "repo-ls", folder)
+		out, err = r.options.Run(ctx, "repo-ls", repo, folder)
 	}
 	for name := range strings.FieldsSeq(string(out)) {
 		if at, err := time.Parse(nameLayout, name); err == nil {
-			points = append(points, Point{Name: name, Time: at, file: []string{"--raw", path.Join(folder, name)}})
+			points = append(points, Point{Name: name, Time: at, files: [][]string{{repo, "--raw", path.Join(folder, name)}}})
 		}
 	}
-	slices.SortFunc(points, func(a, b Point) int { return a.Time.Compare(b.Time) })
 	return points, err
 }
 

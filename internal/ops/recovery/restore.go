@@ -4,6 +4,8 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"iter"
+	"log/slog"
 	"maps"
 	"os"
 	"path/filepath"
@@ -15,7 +17,9 @@ import (
 
 	"cleave/internal/base/config"
 	"cleave/internal/node/postgres"
+	"cleave/internal/node/wal"
 	"cleave/internal/pg/literal"
+	"cleave/internal/pg/pgbackrest"
 	"cleave/internal/store"
 )
 
@@ -66,10 +70,24 @@ func (r *Restorer) Restore(ctx context.Context, name string) error {
 		return fmt.Errorf("no store %q was in use at that point; such a store starts empty", name)
 	}
 	at, sc := r.Stores[i], r.cluster.Stores[slices.IndexFunc(r.cluster.Stores, func(s config.Store) bool { return s.Name == name })]
-	if at.External {
-		return r.takeIn(ctx, sc, at, r.backups[i])
+	from := r.sources[i]
+	if from.badPages {
+		slog.Warn("the only backup that will do has pages with bad checksums, which are restored as they are", "store", name, "backup", from.label)
 	}
-	return r.fill(ctx, sc, at, r.backups[i])
+	if at.External {
+		return r.takeIn(ctx, sc, at, from)
+	}
+	return r.fill(ctx, sc, at, from)
+}
+
+// files gives those that recovery takes before the archive's. Nodes want a history that begins with the first timeline, so one stands
+// in for a file that has expired. The backup is on that very timeline then, and nothing before it is ever read.
+func (from source) files(ctx context.Context, at Place) iter.Seq2[string, []byte] {
+	return func(yield func(string, []byte) bool) {
+		if from.hasHistory || yield(wal.HistoryFile(at.Position.Timeline), []byte("1\t0/1\tits history has expired\n")) {
+			from.held.readSpares(ctx)(yield)
+		}
+	}
 }
 
 // incarnation tells this restore from every other.
@@ -87,7 +105,7 @@ func (r *Restorer) adoptSQL() string {
 		literal.Text(r.incarnation()), literal.Text(r.cluster.Secret.Token()))
 }
 
-func (r *Restorer) fill(ctx context.Context, sc config.Store, at Place, backup string) error {
+func (r *Restorer) fill(ctx context.Context, sc config.Store, at Place, from source) error {
 	if postgres.Restored(sc.Nodes[0]) == r.incarnation() {
 		return nil
 	}
@@ -99,7 +117,7 @@ func (r *Restorer) fill(ctx context.Context, sc config.Store, at Place, backup s
 	stanza := r.cluster.Archive.StanzaOf(sc)
 	if info, err := r.repo.stanza(stanza).Info(ctx); err != nil {
 		return err
-	} else if info.ArchiveOf(info.System()).Max != "" {
+	} else if slices.ContainsFunc(info.Archives, func(a pgbackrest.Archive) bool { return a.Max != "" }) {
 		return fmt.Errorf("another cluster has archived to stanza %s; give archive.name a new value", stanza)
 	}
 	server, err := postgres.Open(ctx, r.cluster, sc, sc.Nodes[0])
@@ -107,8 +125,13 @@ func (r *Restorer) fill(ctx context.Context, sc config.Store, at Place, backup s
 		return err
 	}
 	defer server.Close()
+	options := r.repo.stanza(at.Stanza)
+	if from.badPages {
+		options = options.With("checksum-page-error", "n") // or it stops there, from 2.60
+	}
 	return server.Restore(ctx, postgres.Recovery{
-		From: r.repo.stanza(at.Stanza), Backup: backup, Point: r.label(), Timeline: at.Position.Timeline, Name: r.incarnation(),
+		From: options, Repo: from.held.repo.Key, Backup: from.label, Spares: from.files(ctx, at),
+		Point: r.label(), Timeline: at.Position.Timeline, Name: r.incarnation(),
 		Then: fmt.Sprintf("SET session_replication_role = replica; %s; ALTER ROLE %s PASSWORD %s", r.adoptSQL(), config.SystemUser, literal.Text(r.cluster.Secret.Password())),
 	})
 }
@@ -117,10 +140,14 @@ func (r *Restorer) fill(ctx context.Context, sc config.Store, at Place, backup s
 const lastRecoverySQL = `SELECT restored, coalesce(pg_read_file('pg_wal/' || left(pg_walfile_name(pg_current_wal_lsn()), 8) || '.history', 0, 1 << 20, true), '')
 	FROM cleave.restore_points FOR UPDATE`
 
-func (r *Restorer) takeIn(ctx context.Context, sc config.Store, at Place, backup string) error {
+func (r *Restorer) takeIn(ctx context.Context, sc config.Store, at Place, from source) error {
+	timeline := "current" // PostgreSQL takes a number only with that timeline's history
+	if from.hasHistory {
+		timeline = fmt.Sprint(at.Position.Timeline)
+	}
 	advice := fmt.Errorf("restore it yourself, start it at the cluster file's address, and repeat this command:\n"+
-		"  pgbackrest restore --stanza=%s --set=%s --type=name --target=%s --target-timeline=%d --target-action=promote --archive-mode=off --pg1-path=DIR",
-		at.Stanza, backup, r.label(), at.Position.Timeline)
+		"  pgbackrest restore --stanza=%s --repo=%d --set=%s --type=name --target=%s --target-timeline=%s --target-action=promote --archive-mode=off --pg1-path=DIR",
+		at.Stanza, from.held.repo.Key, from.label, r.label(), timeline)
 	parsed, err := store.ParseURL(sc.External)
 	if err != nil {
 		return err

@@ -1,11 +1,11 @@
 package recovery
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
 	"fmt"
-	"os/exec"
 	"slices"
 	"time"
 
@@ -13,46 +13,57 @@ import (
 	"cleave/internal/pg/pgbackrest"
 )
 
-const cryptoError = 95 // pgBackRest's exit code
-
 // A survey finds out which points can be restored. Since a point was taken, a store's backup may have expired, or a file been lost.
 type survey struct {
 	repo     Repository
 	stanzas  map[string]pgbackrest.Stanza
-	holdings map[string]*holding
+	holdings map[string][]*holding
 }
 
 func (r Repository) survey() *survey {
-	return &survey{r, map[string]pgbackrest.Stanza{}, map[string]*holding{}}
+	return &survey{r, map[string]pgbackrest.Stanza{}, map[string][]*holding{}}
 }
 
 // read fills a point in, with the backups that restore it or the reason why none does.
 func (s *survey) read(ctx context.Context, p *Point) error {
-	text, err := s.repo.options.Run(ctx, append([]string{"repo-get"}, p.file...)...)
-	if exit, ok := errors.AsType[*exec.ExitError](err); ok && exit.ExitCode() == cryptoError || err == nil && json.Unmarshal(text, p) != nil {
+	if whole, err := s.load(ctx, p); err != nil {
+		return err
+	} else if !whole {
 		p.Spoiled = fmt.Sprintf("the file of point %s is damaged, or has another passphrase", p.Name)
 		return nil
-	} else if err != nil {
-		return err
 	}
 	for _, at := range p.Stores {
-		backup, err := s.backupFor(ctx, at, p.Time)
+		from, err := s.sourceFor(ctx, at, p.Time)
 		if errors.Is(err, errLacks) {
 			p.Spoiled = err.Error()
 			return nil
 		} else if err != nil {
 			return err
 		}
-		p.backups = append(p.backups, backup)
+		p.sources = append(p.sources, from)
 	}
 	return nil
 }
 
-func (s *survey) backupFor(ctx context.Context, at Place, taken time.Time) (_ string, err error) {
+// load takes the first copy of a point's file that is whole.
+func (s *survey) load(ctx context.Context, p *Point) (whole bool, failure error) {
+	for _, file := range p.files {
+		text, err := s.repo.options.Run(ctx, append([]string{"repo-get"}, file...)...)
+		if err == nil && json.Unmarshal(text, p) == nil {
+			return true, nil
+		} else if !pgbackrest.Garbled(err) {
+			failure = cmp.Or(failure, err)
+		}
+	}
+	return false, failure
+}
+
+// sourceFor takes the first repository that will do, and one whose backup has no bad pages if it can.
+func (s *survey) sourceFor(ctx context.Context, at Place, taken time.Time) (found source, err error) {
 	info, known := s.stanzas[at.Stanza]
 	if !known {
 		if info, err = s.repo.stanza(at.Stanza).Info(ctx); err != nil {
-			return "", err
+			return found, err
 		}
 		s.stanzas[at.Stanza] = info
 	}
@@ -61,15 +72,28 @@ func (s *survey) backupFor(ctx context.Context, at Place, taken time.Time) (_ st
 	}
 	key := fmt.Sprint(at.Stanza, " ", at.System)
 	if s.holdings[key] == nil {
-		s.holdings[key] = s.repo.holding(at.Stanza, info, at.System)
+		s.holdings[key] = s.repo.holdings(at.Stanza, info, at.System)
 	}
-	return s.holdings[key].backupFor(ctx, at)
+	for _, held := range s.holdings[key] {
+		switch from, failed := held.sourceFor(ctx, at); {
+		case failed == nil && !from.badPages:
+			return from, nil
+		case failed == nil:
+			found = cmp.Or(found, from)
+		case err == nil || !errors.Is(failed, errLacks): // what cannot be read is not known to be lost
+			err = failed
+		}
+	}
+	if found.held != nil {
+		return found, nil
+	}
+	return found, err
 }
 
 // complete adds what store format 6 did not record.
 func (at *Place) complete(info pgbackrest.Stanza, taken time.Time) {
 	for _, db := range info.Databases {
-		if own := info.BackupsOf(db.System); at.System == 0 || len(own) > 0 && own[0].Timestamp.Stop <= taken.Unix() {
+		if own := info.BackupsOf(db.System, db.Repo); at.System == 0 || len(own) > 0 && own[0].Timestamp.Stop <= taken.Unix() {
 			at.System = db.System
 		}
 	}
@@ -87,7 +111,7 @@ func (at *Place) complete(info pgbackrest.Stanza, taken time.Time) {
 // two that restore from the same backups do so too, and all between two that lack the same file lack it. That takes the same stores in all.
 func (s *survey) judge(ctx context.Context, points []Point) error {
 	first, last, middle := points[0], points[len(points)-1], len(points)/2
-	if first.Spoiled == last.Spoiled && slices.Equal(first.backups, last.backups) && slices.EqualFunc(first.Stores, last.Stores, func(a, b Place) bool {
+	if first.Spoiled == last.Spoiled && slices.Equal(first.sources, last.sources) && slices.EqualFunc(first.Stores, last.Stores, func(a, b Place) bool {
 		return a.Stanza == b.Stanza && a.Position.Timeline == b.Position.Timeline
 	}) && !slices.ContainsFunc(points, func(p Point) bool { return p.roll != first.roll }) {
 		for i := range points {

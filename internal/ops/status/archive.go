@@ -4,6 +4,9 @@ import (
 	"cmp"
 	"context"
 	"time"
+
+	"cleave/internal/base/config"
+	"cleave/internal/store"
 )
 
 // lateAfter is how many restore points in a row may be missed before that is worth a warning.
@@ -30,4 +33,13 @@ func (src Source) archiveWarnings(ctx context.Context) []string {
 		return []string{"there is no restore point yet: " + failure}
 	}
 	return []string{"the last restore point is from " + made.UTC().Format(time.RFC3339) + ": " + failure}
+}
+
+// backupTrouble returns what a store's primary has noted about its backups. Restore points may go on meanwhile, from an older one.
+func (src Source) backupTrouble(ctx context.Context, sc config.Store, grant *store.Grant) []string {
+	var trouble string
+	if src.Cluster.Archive.Name == "" || sc.External != "" || grant.Pool.QueryRow(ctx, `SELECT trouble FROM cleave.backups WHERE trouble <> ''`).Scan(&trouble) != nil {
+		return nil
+	}
+	return []string{"the backups of store " + sc.Name + " need attention: " + trouble}
 }

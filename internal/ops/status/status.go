@@ -76,10 +76,11 @@ type Store struct {
 	strays             []string
 	feeds              []check.Feed // of tables that it does not own
 	held               []string     // warnings of the feeds that it holds back, or has given up
-	slots, directSlots []string     // logical ones, read through a router or not
-	drift              []string     // found after an upgrade
-	partial            error        // the cluster file lacks a store that this one lists
-	demoted            bool         // it takes part in a split, and cleave's user is no longer a superuser there
+	unkept             []string
+	slots, directSlots []string // logical ones, read through a router or not
+	drift              []string // found after an upgrade
+	partial            error    // the cluster file lacks a store that this one lists
+	demoted            bool     // it takes part in a split, and cleave's user is no longer a superuser there
 }
 
 // Node is a node's own report. Its pid is its supervisor's.
@@ -207,6 +208,7 @@ func (src Source) store(ctx context.Context, index int) Store {
 		s.feeds, _ = check.StrandedFeeds(ctx, at)
 		s.held, _ = feed.Warnings(ctx, grant.Pool)
 		s.slots, s.directSlots, _ = feed.Slots(ctx, grant.Pool)
+		s.unkept = src.backupTrouble(ctx, sc, grant)
 		s.drift, _ = seed.Drift(ctx, grant)
 		s.partial = src.Stores.RequireWhole(grant.State)
 		_ = grant.Pool.QueryRow(ctx, `SELECT EXISTS (SELECT FROM cleave.split) AND NOT cleave.is_superuser()`).Scan(&s.demoted)
@@ -301,7 +303,7 @@ func (s *Status) warnings() []string {
 		if len(st.strays) > 0 {
 			warnings = append(warnings, st.strays[0]+"; flips are refused until `cleave reconcile`")
 		}
-		warnings = append(warnings, st.held...)
+		warnings = append(append(warnings, st.held...), st.unkept...)
 		for _, name := range st.directSlots {
 			warnings = append(warnings, fmt.Sprintf("slot %s of store %s is read directly, so a failover would lose it; connect its reader to a router", name, st.Name))
 		}

@@ -6,3 +6,11 @@ CREATE TABLE cleave.restore_points (
     restored text        NOT NULL DEFAULT ''           -- the restore that this store comes from
 );
 INSERT INTO cleave.restore_points DEFAULT VALUES;
+
+-- What a managed store's primary knows of its archive. It is here so that every later primary knows it too.
+CREATE TABLE cleave.backups (
+    stanza       text  NOT NULL DEFAULT '',
+    repositories int[] NOT NULL DEFAULT '{}', -- that have had the stanza
+    trouble      text  NOT NULL DEFAULT ''    -- at the last check
+);
+INSERT INTO cleave.backups DEFAULT VALUES;
