@@ -249,8 +249,8 @@ func (e *Enforcer) unseenChild(ctx context.Context, key *catalog.ForeignKey, tok
 	if err != nil {
 		return "", false, err
 	}
-	rows, err = e.prober.query(ctx, e.tx.Client(), owner, wire.Query{SQL: "BEGIN READ WRITE"}, // it may lock a row
-		e.call(key, "unseen", tokens, string(rows[0][0]), string(rows[0][1])), wire.Query{SQL: "COMMIT"})
+	rows, err = e.prober.query(ctx, e.tx.Client(), owner, wire.Query{SQL: "BEGIN READ WRITE"}.To(wire.Ignore), // it may lock a row
+		e.call(key, "unseen", tokens, string(rows[0][0]), string(rows[0][1])), wire.Query{SQL: "COMMIT"}.To(wire.Ignore))
 	if err != nil {
 		return "", false, sqlstate.Errorf(sqlstate.Retry, "could not look for new rows of %s: %v", key.Child, err)
 	}

@@ -150,7 +150,7 @@ func (p *Prober) run(shared *sharedProbe, s *store.Store, sql string) error {
 	return err
 }
 
-// query reads a store's newest rows, outside any client's transaction. Of several queries, the middle one has the rows.
+// query reads a store's newest rows, outside any client's transaction. They are those of the one query that has no handler.
 func (p *Prober) query(ctx context.Context, c Client, s *store.Store, queries ...wire.Query) ([][][]byte, error) {
 	g, err := s.Await(ctx)
 	if err != nil {
@@ -168,5 +168,5 @@ func (p *Prober) query(ctx context.Context, c Client, s *store.Store, queries ..
 	} else if deposed {
 		return nil, sqlstate.Errorf(sqlstate.Retry, "store %s has a new primary", s.Name)
 	}
-	return results[len(queries)/2].Rows, s.Vouch(ctx, g)
+	return results[0].Rows, s.Vouch(ctx, g)
 }

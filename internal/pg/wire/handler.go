@@ -53,13 +53,10 @@ func (q Query) To(h Handler) Query {
 }
 
 // Ignored returns copies of the queries whose results go to nobody.
-func Ignored(queries ...Query) []Query { return AllTo(Ignore, queries...) }
-
-// AllTo is To for several queries.
-func AllTo(h Handler, queries ...Query) []Query {
+func Ignored(queries ...Query) []Query {
 	queries = slices.Clone(queries)
 	for i := range queries {
-		queries[i].handler = h
+		queries[i].handler = Ignore
 	}
 	return queries
 }

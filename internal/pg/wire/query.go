@@ -1,4 +1,5 @@
-// Package wire speaks the PostgreSQL protocol on the paths where every allocation counts.
+// Package wire speaks the PostgreSQL protocol on the paths where every allocation counts. It alone builds pipelines to the stores
+// (pipeline.go, handler.go), and shares them between sessions (shared.go).
 package wire
 
 import (
