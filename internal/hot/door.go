@@ -2,6 +2,7 @@ package hot
 
 import (
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"cleave/internal/base/timing"
@@ -20,6 +21,8 @@ const (
 // Door limits how many transactions a router defers at a time, once the batches have had a backlog for long. More
 // would only make every answer late. The limit settles where the batches are just full, and goes when nobody meets it.
 type Door struct {
+	Occupied atomic.Bool // someone is inside
+
 	mu           sync.Mutex
 	inside       int
 	limit        float64 // 0 for none
@@ -42,6 +45,7 @@ func (d *Door) Enter() bool {
 		return false
 	}
 	d.inside++
+	d.Occupied.Store(true)
 	copy(d.entered[1:], d.entered[:])
 	d.entered[0] = time.Now()
 	return true
@@ -66,6 +70,7 @@ func (d *Door) Leave() {
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	d.inside--
+	d.Occupied.Store(d.inside > 0)
 	d.flood.leave(time.Now())
 }
 

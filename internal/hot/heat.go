@@ -21,13 +21,14 @@ const (
 	coolAfter = 10 * time.Second
 )
 
-// Heat counts the transactions of one process that are updating each row, and knows what the others have found.
+// Heat knows on which tables the transactions of one process meet, and what the others have found.
 //
 // Each order asks it some twenty times, and all would queue behind a thread that lost its core under a lock. So tables are read without one.
 type Heat struct {
-	mu   sync.Mutex // guards the next two, and all changes of a table's but its deferring
-	rows map[string]int
-	met  tally
+	Kindled atomic.Uint64 // rises whenever a name has become hot
+
+	mu  sync.Mutex // guards the next, and all changes of a table's but its deferring
+	met tally
 
 	tables sync.Map // name -> *tableHeat
 	born   time.Time
@@ -48,17 +49,19 @@ type tableHeat struct {
 func (t *tableHeat) left(now time.Duration) time.Duration { return time.Duration(t.until.Load()) - now }
 
 // keepHot says whether it was cold.
-func (t *tableHeat) keepHot(now, length time.Duration) (cold bool) {
+func (h *Heat) keepHot(t *tableHeat, now, length time.Duration) (cold bool) {
 	if cold = t.left(now) <= 0; cold {
 		t.since.Store(int64(now))
 	}
-	t.until.Store(int64(now + max(length, t.left(now))))
+	if t.until.Store(int64(now + max(length, t.left(now)))); cold {
+		h.Kindled.Add(1)
+	}
 	return cold
 }
 
 // NewHeat returns a Heat in which nothing is hot.
 func NewHeat() *Heat {
-	return &Heat{rows: map[string]int{}, born: time.Now(), news: make(chan struct{}, 1)}
+	return &Heat{born: time.Now(), news: make(chan struct{}, 1)}
 }
 
 func (h *Heat) age() time.Duration { return time.Since(h.born) }
@@ -81,15 +84,14 @@ func (h *Heat) eachTable(visit func(string, *tableHeat) bool) {
 	h.tables.Range(func(name, t any) bool { return visit(name.(string), t.(*tableHeat)) }) //nolint:forcetypeassert // the map holds nothing else
 }
 
-// Claim counts a transaction in on a row until Release, and returns how many others are there. A row that cannot be
+// Meet takes a transaction that has come to a row, and how many others are there. A row that cannot be
 // named goes by its table's name, and takes a larger crowd.
-func (h *Heat) Claim(table, row string) (others int) {
+func (h *Heat) Meet(table, row string, others int) {
+	if others == 0 || row == table && others < hotAt {
+		return
+	}
 	h.mu.Lock()
 	defer h.mu.Unlock()
-	others = h.rows[row]
-	if h.rows[row]++; others == 0 || row == table && others < hotAt {
-		return others
-	}
 	now, t := h.age(), h.table(table)
 	h.met.count(row, h.born.Add(now))
 	if now-t.countFrom > time.Second {
@@ -98,26 +100,14 @@ func (h *Heat) Claim(table, row string) (others int) {
 	if t.meetings++; t.meetings >= hotAt || others >= crowdAt {
 		h.kindle(t, now)
 	}
-	return others
 }
 
 // kindle makes a table hot, and has that told at once if it is news.
 func (h *Heat) kindle(t *tableHeat, now time.Duration) {
-	if t.ownUntil = now + coolAfter; t.keepHot(now, coolAfter) {
+	if t.ownUntil = now + coolAfter; h.keepHot(t, now, coolAfter) {
 		select {
 		case h.news <- struct{}{}:
 		default:
-		}
-	}
-}
-
-// Release undoes Claims.
-func (h *Heat) Release(rows ...string) {
-	h.mu.Lock()
-	defer h.mu.Unlock()
-	for _, row := range rows {
-		if h.rows[row]--; h.rows[row] == 0 {
-			delete(h.rows, row)
 		}
 	}
 }

@@ -15,9 +15,8 @@ import (
 
 // meet has some transactions update a row of stock at once.
 func meet(h *Heat, row string, transactions int) {
-	for range transactions {
-		h.Claim("stock", row)
-		defer h.Release(row)
+	for others := range transactions {
+		h.Meet("stock", row, others)
 	}
 }
 
@@ -45,7 +44,7 @@ func TestWhatMakesATableHot(t *testing.T) {
 		synctest.Test(t, func(t *testing.T) {
 			h := NewHeat()
 			c.traffic(h)
-			require.Empty(t, h.rows, name)
+			require.Equal(t, c.hot, h.Kindled.Load() > 0, name)
 			require.False(t, h.Hot("orders"), name)
 			time.Sleep(coolAfter - time.Millisecond)
 			require.Equal(t, c.hot, h.Hot("stock"), name)

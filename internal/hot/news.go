@@ -46,7 +46,7 @@ func (h *Heat) hear(text []byte) error {
 	err := json.Unmarshal(text, &n)
 	for name, item := range n {
 		h.mu.Lock()
-		h.table(name).keepHot(h.age(), min(item.For, coolAfter))
+		h.keepHot(h.table(name), h.age(), min(item.For, coolAfter))
 		h.mu.Unlock()
 	}
 	return err

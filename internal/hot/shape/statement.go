@@ -224,6 +224,9 @@ func (s *Statement) RowCount() int {
 	return max(len(s.tree.GetInsertStmt().GetSelectStmt().GetSelectStmt().GetValuesLists()), 1)
 }
 
+// Key returns the columns that pick its rows. For each row it returns the parameters that hold their values, if the text tells.
+func (s *Statement) Key() (columns []*catalog.Column, rows [][]int) { return s.key, s.picks }
+
 // Rows names the rows that one execution picks, if its parameters tell. Exact says that these are their RowNames.
 // Any other name is the same for all who spell the key alike, and is no row's.
 func (s *Statement) Rows(store string, q *wire.Query) (names []string, exact bool) {

@@ -11,6 +11,7 @@ import (
 	"cleave/internal/pg/sqlstate"
 	"cleave/internal/pg/wire"
 	"cleave/internal/router/clock"
+	"cleave/internal/router/contention"
 	"cleave/internal/router/state"
 	"cleave/internal/router/txn"
 	"cleave/internal/sql/analyze"
@@ -154,12 +155,27 @@ func (d *Deferral) countOnRows(u *hotUse, at *store.Store) {
 	if names == nil {
 		names = []string{u.Table.Qualified}
 	}
-	for _, name := range names {
-		if !slices.Contains(d.counted, name) && len(d.counted) < maxDeferred {
-			u.rivals, d.counted = max(u.rivals, d.hot.heat.Claim(u.Table.Qualified, name)), append(d.counted, name)
+	key, picks := u.Key()
+	for i, name := range names {
+		if slices.Contains(d.counted, name) || len(d.counted) >= maxDeferred {
+			continue
 		}
+		var params []int
+		if u.rows != nil {
+			params = picks[i]
+		}
+		row := contention.RowOf(u.Table, key, &u.query, params)
+		d.counted, d.contended = append(d.counted, name), append(d.contended, row)
+		u.rivals = max(u.rivals, d.meetOn(u.Table.Qualified, name, row))
 	}
 	d.rivals = max(d.rivals, u.rivals)
+}
+
+// meetOn counts the transaction in on a row, and returns how many others are there.
+func (d *Deferral) meetOn(table, name string, row contention.Row) int {
+	others := d.Contention.Enter(row)
+	d.hot.heat.Meet(table, name, others)
+	return others
 }
 
 func (st *study) inserted(u *hotUse, plan *analyze.Plan) {

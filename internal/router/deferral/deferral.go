@@ -32,6 +32,7 @@ import (
 	"cleave/internal/hot/shape"
 	"cleave/internal/pg/sqlstate"
 	"cleave/internal/router/clock"
+	"cleave/internal/router/contention"
 	"cleave/internal/router/keys"
 	"cleave/internal/router/reply"
 	"cleave/internal/router/sequences"
@@ -46,6 +47,7 @@ import (
 type Deferral struct {
 	*state.Session
 	postponed
+	Signs     Signs
 	hot       *HotRows
 	running   *state.Request // the client's present statement
 	use       hotUse         // of that
@@ -83,9 +85,10 @@ type postponed struct {
 	inside     func() // counts it out of those that a pause waits for; nil until it has passed the router's door
 	resume     func() // ends the pause that its schema change has asked for
 
-	counted   []string // rows on which the router's Heat counts it
-	scarce    []string // see shouldYield
-	interests []func() // end them
+	counted   []string         // rows on which the router counts it
+	contended []contention.Row // the same
+	scarce    []string         // see shouldYield
+	interests []func()         // end them
 	study     study
 	announced []string // tables
 	bare      []bareLock
@@ -243,7 +246,7 @@ func (d *Deferral) End(committed bool) {
 		d.hot.scarce.Delete(row)
 	}
 	if d.counted != nil {
-		d.hot.heat.Release(d.counted...)
+		d.Contention.Leave(d.contended...)
 	}
 	if d.announced != nil {
 		d.hot.heat.Undefer(d.announced...)
@@ -258,6 +261,7 @@ func (d *Deferral) End(committed bool) {
 // Init readies a session's. Run is for a statement that must run after all.
 func (d *Deferral) Init(s *state.Session, rows *HotRows, run func(*state.Request) (string, error), k *settings.Keeper, c *clock.Clock, seq *sequences.Tracker, keys *keys.Checker) {
 	*d = Deferral{Session: s, hot: rows, run: run, keeper: k, clock: c, sequences: seq, keys: keys}
+	d.Signs = Signs{Kindled: &rows.heat.Kindled, Deferring: &rows.door.Occupied}
 }
 
 // Dropped keeps what is deferred, which is on no connection. A statement that has had its turn to draw cannot have another.

@@ -2,13 +2,27 @@ package deferral
 
 import (
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"cleave/internal/router/state"
+	"cleave/internal/sql/catalog"
 	"cleave/internal/store"
 )
 
 // This file is what the rest of the router asks and tells.
+
+// Signs tell a statement that has nothing to do with hot rows whether it need ask about them at all.
+type Signs struct {
+	Kindled   *atomic.Uint64 // while this stays the same, Concern stays false for any table
+	Deferring *atomic.Bool   // if not, the router is not Crowded
+}
+
+// Concern says whether an update of a table must do more than be counted on its row, and keep the table's mark waiting.
+func (d *Deferral) Concern(table *catalog.Relation) bool {
+	name := table.Qualified
+	return slices.ContainsFunc([]string{name, batchedIn(name), reliedOn(name), unsteady(name)}, d.hot.heat.HasDeferredWrites)
+}
 
 // Meet comes before anything else is done with one of the client's statements.
 func (d *Deferral) Meet(r *state.Request) {

@@ -43,12 +43,11 @@ func (d *Deferral) shouldYield(item *deferred, since time.Time) bool {
 
 // yieldToRivals stands aside for a while, and then counts the rivals anew. It returns false if the wait was interrupted.
 func (d *Deferral) yieldToRivals(u *hotUse, item *deferred, pause time.Duration) bool {
-	counted := d.counted
-	d.hot.heat.Release(counted...)
+	d.Contention.Leave(d.contended...)
 	slept := sleep.For(d.Tx.Context(), pause)
 	u.rivals = 0
-	for _, row := range counted {
-		if others := d.hot.heat.Claim(item.table.Table, row); u.rows == nil || slices.Contains(u.rows, row) {
+	for i, row := range d.counted {
+		if others := d.meetOn(item.table.Table, row, d.contended[i]); u.rows == nil || slices.Contains(u.rows, row) {
 			u.rivals = max(u.rivals, others)
 		}
 	}

@@ -10,7 +10,6 @@ import (
 	"cleave/internal/base/sleep"
 	"cleave/internal/base/timing"
 	"cleave/internal/pg/sqlstate"
-	"cleave/internal/router/reply"
 	"cleave/internal/router/state"
 	"cleave/internal/router/strategy"
 	"cleave/internal/router/txn"
@@ -239,17 +238,16 @@ func abandon(p *txn.Participant, err error) error {
 }
 
 // undoOutplanned follows a CatchUp that has failed. The statement can start over if its stores had nothing else of the session.
-func (x *Executor) undoOutplanned(r *state.Request, err error, homes []*store.Store, untouched bool, start reply.Mark, entered int) error {
-	if !errors.Is(err, ErrOutplanned) || !untouched || !x.Out.Retract(start) {
+func (x *Executor) undoOutplanned(r *state.Request, t *routed, err error) error {
+	if !errors.Is(err, ErrOutplanned) || !t.untouched || !x.Out.Retract(t.start) {
 		if r.Followers == nil {
-			x.Out.RetractRows(start)
-		} else if x.Out.Retract(start) { // the error is then the first one's
+			x.Out.RetractRows(t.start)
+		} else if x.Out.Retract(t.start) { // the error is then the first one's
 			r.Followers = nil
 		}
 		return err
 	}
-	x.dropUnmarked(homes, nil)
-	x.Tx.LeaveGroups(entered)
+	x.undo(t)
 	x.Keys.Enforcer().Abandon()
 	return &AgainError{Cause: err, AsSent: true}
 }

@@ -75,14 +75,14 @@ func NewReadLanes() *ReadLanes {
 
 // pointMemo is kept with the plan of a read that has been a whole transaction.
 type pointMemo struct {
-	byKey bool
-	quick atomic.Bool // at its last trial, its answer was small and soon there
+	byKey, sameForAll bool
+	quick             atomic.Bool // at its last trial, its answer was small and soon there
 }
 
 func (x *Executor) pointMemoOf(st analyze.Statement) *pointMemo {
 	memo, ok := st.PointMemo.Load().(*pointMemo)
 	if !ok {
-		memo = &pointMemo{byKey: strategy.PointRead(st, x.Tx.View.Catalog)}
+		memo = &pointMemo{byKey: strategy.PointRead(st, x.Tx.View.Catalog), sameForAll: strategy.SameForAll(st.Plan)}
 		st.PointMemo.Store(memo)
 	}
 	return memo
@@ -97,10 +97,12 @@ func (x *Executor) runPoint(p *txn.Participant, r *state.Request) (string, error
 	if !memo.quick.Load() {
 		return x.runOnTrial(p, r, memo)
 	}
-	lane, read := x.lanes.Of(p.Store), wire.Read{Guards: x.Tx.ReadGuards(p, r.Reads), Query: &r.Query, Describe: r.Portal.Describe}
-	read.Shareable = strategy.SameForAll(r.Plan)
+	lane, read := x.lanes.Of(p.Store), wire.Read{Query: &r.Query, Describe: r.Portal.Describe, Shareable: memo.sameForAll}
+	if !x.Tx.Plain { // whose table is not moving
+		read.Guards = x.Tx.ReadGuards(p, r.Reads)
+	}
 	patient := false
-	if x.Deferral.Crowded() {
+	if x.Deferral.Signs.Deferring.Load() && x.Deferral.Crowded() {
 		patient = time.Since(x.lastPoint) > leisure
 		defer func() { x.lastPoint = time.Now() }()
 	}

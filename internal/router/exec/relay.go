@@ -27,6 +27,12 @@ type relay struct {
 // receive sends the participant's pipeline, in which r is relayed, and returns its tag.
 func (rl *relay) receive(p *txn.Participant, r *state.Request) (string, error) {
 	rl.simple, rl.of.answer.from = r.Simple, p
+	if rl.x.Tx.Plain {
+		if err := rl.x.Tx.Receive(p, rl); err != nil {
+			return "", err
+		}
+		return string(r.Tag), nil
+	}
 	rl.drawing = rl.x.Sequences.BeginDrawing(p)
 	err := rl.x.Tx.Receive(p, rl)
 	err, rl.drawing = rl.drawing.End(err), nil
@@ -55,7 +61,7 @@ func (rl *relay) Message(kind byte, body []byte) error {
 
 func (rl *relay) Notice(n *pgconn.Notice) {
 	x := rl.x
-	if rl.drawing != nil {
+	if x.Tx.Plain = false; rl.drawing != nil {
 		defer func() { _ = rl.drawing.FlushIfDue() }()
 	}
 	if n.Code == sqlstate.KeyNote {

@@ -9,6 +9,7 @@ import (
 	"cleave/internal/pg/wire"
 	"cleave/internal/router/clock"
 	"cleave/internal/router/deferral"
+	"cleave/internal/router/reply"
 	"cleave/internal/router/sequences"
 	"cleave/internal/router/state"
 	"cleave/internal/router/strategy"
@@ -23,14 +24,13 @@ import (
 // anything of the transaction to lose, and the client has seen nothing, it returns an AgainError.
 func (x *Executor) Try(r *state.Request) (string, error) {
 	var buf [4]*store.Store
-	start, entered := x.Out.Mark(), x.Tx.Entered()
-	planned := x.Tx.View // routing and running may each move on to a later one
+	t := routed{start: x.Out.Mark(), entered: x.Tx.Entered(), planned: x.Tx.View}
 	waited := x.awaitingStores()
 	homes, err := x.Route(r.Plan, buf[:0])
 	if err = waited(err); err != nil {
 		return "", err
 	}
-	if x.Tx.View.Stamp != planned.Stamp { // the plan, or the route of its first tables, is out of date
+	if x.Tx.View.Stamp != t.planned.Stamp { // the plan, or the route of its first tables, is out of date
 		return "", &AgainError{Cause: errOutdated}
 	}
 	if len(homes) > 1 && 0 < r.Version && r.Version < x.CurrentCatalog().Schema { // an earlier step has waited for a lease; one store would notice by itself
@@ -39,36 +39,57 @@ func (x *Executor) Try(r *state.Request) (string, error) {
 	if err := cmp.Or(x.Tx.Isolate(r.Plan, r.Alone, homes), x.enterForHold(r), x.enterForHiddenReads(r, homes[0])); err != nil {
 		return "", err
 	}
-	stuck := x.stuckGroups(r, homes, entered)
-	untouched, marked := x.Untouched(homes), x.bookmarkRead(r, homes, stuck != nil)
+	stuck := x.stuckGroups(r, homes, t.entered)
+	t.homes, t.untouched, t.marked = homes, x.Untouched(homes), x.bookmarkRead(r, homes, stuck != nil)
 	tag, err := x.Confirming(x.runsOf(r, homes), func() (string, error) {
 		return x.excludingChildren(homes, r, func() (string, error) { return x.runGivingWay(stuck, homes, r) })
 	})
-	marked = x.remaining(marked)
+	return x.conclude(r, &t, tag, err)
+}
+
+// routed is where a try runs, and what it takes to undo it.
+type routed struct {
+	homes     []*store.Store
+	planned   *view.View // routing and running may each move on to a later one
+	start     reply.Mark
+	entered   int  // the transaction's entries, before it
+	untouched bool // its homes had nothing of the session
+	marked    bookmarks
+}
+
+// conclude is the closing check of a try, whose stores have answered. A flip, a mark or a schema change may have overtaken it.
+// It then stands if that has made no difference, is undone and asks for another try if it can be, and fails otherwise.
+func (x *Executor) conclude(r *state.Request, t *routed, tag string, err error) (string, error) {
+	t.marked = x.remaining(t.marked)
 	if _, again := errors.AsType[*AgainError](err); again {
-		marked.release()
+		t.marked.release()
 		return "", err
 	}
 	if err == nil {
-		marked.release()
+		t.marked.release()
 		if err := x.catchUpRouted(r); err != nil {
-			return "", x.undoOutplanned(r, err, homes, untouched, start, entered)
+			return "", x.undoOutplanned(r, t, err)
 		}
 		x.noteLaterCode(r)
-		return tag, x.Keys.WithoutRows(r, start, x.AfterStatement(r))
+		return tag, x.Keys.WithoutRows(r, t.start, x.AfterStatement(r))
 	}
-	passing, err := x.diagnose(r, err, homes, planned)
+	passing, err := x.diagnose(r, err, t.homes, t.planned)
 	if passing && r.Commits && r.Alone && r.RanAt != nil {
-		return "", txn.OutcomeUnknown(homes[0], err)
+		return "", txn.OutcomeUnknown(t.homes[0], err)
 	}
-	if !passing || !x.Out.Unsent(start) || !untouched && !x.takeBack(marked, err) {
+	if !passing || !x.Out.Unsent(t.start) || !t.untouched && !x.takeBack(t.marked, err) {
 		x.NoteFailed(r.RanAt, r)
-		return "", x.Keys.ExplainViolation(r, x.ExplainPlaceholder(homes[0], r, err))
+		return "", x.Keys.ExplainViolation(r, x.ExplainPlaceholder(t.homes[0], r, err))
 	}
-	x.dropUnmarked(homes, marked)
-	x.Tx.LeaveGroups(entered)
+	x.undo(t)
 	x.Keys.ForgetParents()
-	return "", &AgainError{Cause: x.ExplainPlaceholder(homes[0], r, err), Waits: !errors.Is(err, txn.ErrGaveWay)}
+	return "", &AgainError{Cause: x.ExplainPlaceholder(t.homes[0], r, err), Waits: !errors.Is(err, txn.ErrGaveWay)}
+}
+
+// undo gives up the participants that a try has begun, and the groups that it has entered.
+func (x *Executor) undo(t *routed) {
+	x.dropUnmarked(t.homes, t.marked)
+	x.Tx.LeaveGroups(t.entered)
 }
 
 func (x *Executor) runIn(homes []*store.Store, r *state.Request) (string, error) {
@@ -204,9 +225,13 @@ func (x *Executor) RunInside(p *txn.Participant, r *state.Request) (string, erro
 		tag, err := x.relay.receive(p, r)
 		return tag, x.checkSchemaAfter(p, r, err)
 	}
-	x.QueueSchemaCheck(p, r)
-	x.Sequences.QueueCeilings(p, r)
-	x.foreseeSessionState(r)
+	if x.Tx.Plain {
+		p.QueueSchemaCheck(r.Version)
+	} else {
+		x.QueueSchemaCheck(p, r)
+		x.Sequences.QueueCeilings(p, r)
+		x.foreseeSessionState(r)
+	}
 	p.Conn().QueueSync()
 	return x.relay.receive(p, r)
 }
@@ -234,6 +259,11 @@ func (x *Executor) noteLasting(p *txn.Participant, r *state.Request) {
 }
 
 func (x *Executor) queueStatement(p *txn.Participant, r *state.Request) error {
+	if x.Tx.Plain { // nothing goes around it
+		r.RanAt, x.Tx.Last = p, p
+		queueQuery(p.Conn().Conn, r)
+		return nil
+	}
 	if r.Hold && x.computesSQL(p, r) {
 		if err := x.excludeBatches(p, versions.UntilCommit); err != nil {
 			return err
@@ -265,7 +295,7 @@ func (x *Executor) queueItself(p *txn.Participant, r *state.Request) {
 
 // runAlone runs a read that is a whole transaction, in one pipeline.
 func (x *Executor) runAlone(p *txn.Participant, r *state.Request) (string, error) {
-	if !strategy.OnlyReads(r.Plan) {
+	if !x.Tx.Plain && !strategy.OnlyReads(r.Plan) {
 		return x.RunInside(p, r)
 	}
 	if err := x.Tx.OpenAlone(p); err != nil {

@@ -22,12 +22,7 @@ import (
 
 // mayNeedWatch is false for a statement that needs no marks, whichever tables are crossed.
 func (x *Executor) mayNeedWatch(r *state.Request) bool {
-	if len(x.Tx.View.Seeded) < 2 || x.Tx.Frozen != nil {
-		return false
-	}
-	other := func(rel *catalog.Relation) bool { return rel != r.Reads[0] }
-	return r.Opaque || len(r.Reads) > 1 || len(r.Reads) == 1 && (slices.ContainsFunc(r.Writes, other) ||
-		len(r.Writes) > 0 && len(r.Writes[0].ForeignKeys) > 0)
+	return len(x.Tx.View.Seeded) > 1 && x.Tx.Frozen == nil && strategy.RelatesTables(r.Plan)
 }
 
 // toWatch returns the tables that must be watched while a statement runs in a store.

@@ -2,6 +2,7 @@ package front
 
 import (
 	"cmp"
+	"time"
 
 	"cleave/internal/pg/sqlstate"
 	"cleave/internal/router/state"
@@ -12,14 +13,24 @@ import (
 // commit ends the transaction, one way or the other.
 func (s *session) commit() (err error) {
 	tx := &s.Tx
-	if limit := s.TimeLeft(); limit > 0 { // for its waits and deferred triggers
-		defer s.InterruptAfter(limit, &err)()
+	if tx.Plain {
+		err = s.executor.CommitPlain()
+	} else {
+		if limit := s.TimeLeft(); limit > 0 { // for its waits and deferred triggers
+			defer s.InterruptAfter(limit, &err)()
+		}
+		s.Deferral.TeachHabits()
+		err = s.listening(s.executor.CommitWrites)
 	}
-	s.Deferral.TeachHabits()
-	if err := s.listening(s.executor.CommitWrites); err != nil {
-		err = s.Sequences.ConcealLostIDs(err)
+	if err != nil {
+		tx.Plain, err = false, s.Sequences.ConcealLostIDs(err)
 		s.rollback()
 		return err
+	}
+	if tx.Plain { // which a notice may have changed
+		s.recordCommit(0)
+		s.forget(true)
+		return nil
 	}
 	if err := tx.CommitRest(); err != nil && tx.Outcome != txn.Committed {
 		s.rollback()
@@ -27,7 +38,7 @@ func (s *session) commit() (err error) {
 	} else if err != nil {
 		s.Warn(sqlstate.Of(err), "the transaction's writes are committed, but a store that it only read has failed: "+err.Error())
 	}
-	s.recordCommit()
+	s.recordCommit(s.Deferral.HeldFor())
 	s.executor.KeepLaterSettings()
 	s.Keeper.EndLocals()
 	s.Keeper.KeepSettings(s.client.Close)
@@ -74,14 +85,17 @@ func (s *session) forget(committed bool) {
 		}
 		s.Tx.Release(p)
 	}
-	for _, part := range s.all {
-		part.End(committed)
+	if !s.Tx.Plain {
+		for _, part := range s.all {
+			part.End(committed)
+		}
 	}
 	s.forgetPortals()
 	s.ForgetTransaction(committed)
 }
 
-func (s *session) recordCommit() {
-	s.Failures.Committed()
-	s.Traffic.Committed(&s.Tx.Uses, s.Application(), s.Tx.Isolation == txn.Serializable, s.Deferral.HeldFor())
+func (s *session) recordCommit(heldHotRows time.Duration) {
+	if s.Failures.Committed(); !s.Tx.Plain || s.Tx.Last.Writer {
+		s.Traffic.Committed(&s.Tx.Uses, s.Application(), s.Tx.Isolation == txn.Serializable, heldHotRows)
+	}
 }

@@ -78,6 +78,11 @@ func (s *session) revalidate(st *statement) error {
 	return nil
 }
 
+// standsAsDescribed says whether revalidate would have nothing to do.
+func (s *session) standsAsDescribed(st *statement) bool {
+	return st.description == nil || !s.mayMisread(st) && s.isCurrent(st)
+}
+
 func (s *session) isCurrent(st *statement) bool {
 	now := s.Tx.KnownSchema()
 	if st.description.Path != s.Env.SearchPath || !now.Keeps(st.checked, st.text) {

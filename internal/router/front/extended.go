@@ -172,7 +172,7 @@ func (s *session) bind(f *wire.Fields) error {
 		return err
 	}
 	st, err := s.statement(name)
-	if err == nil {
+	if err == nil && !s.standsAsDescribed(st) {
 		err = s.beginningNothing(func() error { return s.revalidate(st) })
 	}
 	if err != nil {

@@ -27,7 +27,9 @@ func (b borrower) Borrow(at *store.Store, claim pool.Claim) (conn *pool.Conn, er
 	if err != nil {
 		return conn, err
 	}
-	s.GiveBodiesIn(at, conn.Primary)
+	if !s.Tx.Plain {
+		s.GiveBodiesIn(at, conn.Primary)
+	}
 	return conn, s.Keeper.KeepDefaults(conn)
 }
 
@@ -52,20 +54,30 @@ func (b borrower) ModeMayEnd() bool {
 
 func (b borrower) Opened(p *txn.Participant) {
 	s := b.s
+	if s.Tx.Plain {
+		return
+	}
 	if s.Clock.QueueTime(p); s.Tx.ChangedSettings {
 		p.Conn().Scope, p.Conn().Encoding = s.Env.Scope, s.Env.Encoding
 	}
 }
 
 func (b borrower) Answered(conn *pool.Conn) {
-	b.s.NoticeTimeout(conn)
-	b.s.KeepAwake(conn)
+	if s := b.s; s.Tx.Timed || s.Env.Timeouts != (state.Timeouts{}) {
+		s.NoticeTimeout(conn)
+		s.KeepAwake(conn)
+	}
 }
 
 func (b borrower) Executed(results []wire.Result) { b.s.Keys.NoteKeys(results) }
 func (b borrower) Moving(place view.Place)        { b.s.Deferral.ReadyForFlip(place) }
-func (b borrower) Committing(p *txn.Participant)  { b.s.Keeper.ForeseeLasting(p) }
 func (b borrower) Settle(p *txn.Participant)      { b.s.Keeper.Settle(p) }
+
+func (b borrower) Committing(p *txn.Participant) {
+	if !b.s.Tx.Plain {
+		b.s.Keeper.ForeseeLasting(p)
+	}
+}
 
 func (b borrower) Dropped(p *txn.Participant) {
 	for _, part := range b.s.all {

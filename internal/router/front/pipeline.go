@@ -114,7 +114,7 @@ func (s *session) readFollower(unread *wire.Fields, unnamed *statement, plain fu
 
 func (s *session) mayFollow(st *statement) bool {
 	return st.analyzer == s.Tx.View.Analyzer && slices.Equal(st.Path, s.Env.Path) &&
-		(st.description == nil || s.isCurrent(st) && !s.mayMisread(st))
+		s.standsAsDescribed(st)
 }
 
 func (c *clientPipeline) Tables() (read []*catalog.Relation) {

@@ -2,12 +2,15 @@ package front
 
 import (
 	"math/bits"
+	"sync"
 
+	"cleave/internal/router/exec"
 	"cleave/internal/router/keys"
 	"cleave/internal/router/settings"
 	"cleave/internal/router/state"
 	"cleave/internal/router/strategy"
 	"cleave/internal/sql/analyze"
+	"cleave/internal/sql/catalog"
 )
 
 // plan is what the router does around every statement of one shape. It is worked out once for each catalog and search_path,
@@ -16,6 +19,22 @@ type plan struct {
 	steps    stepSet // that the shape may need
 	mayBeHot bool    // it may use a hot row, or disturb those who have deferred a write
 	unnamed  unnamedUses
+
+	judge sync.Once
+	plain *exec.Plain
+}
+
+// plainSteps do nothing for a statement that is a whole transaction in one store, and whose plan is otherwise plain.
+var plainSteps = stepsWhere(func(st step) bool { return st.name == "time" })
+
+// plainOf returns nil for a shape that needs the general program.
+func (p *plan) plainOf(st analyze.Statement, c *catalog.Catalog) *exec.Plain {
+	p.judge.Do(func() {
+		if plain := strategy.PlainOf(st, c); plain != nil && p.steps&^plainSteps == 0 {
+			p.plain = &exec.Plain{Plain: plain}
+		}
+	})
+	return p.plain
 }
 
 // stepSet has a bit for each place in steps.

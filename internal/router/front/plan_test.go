@@ -31,6 +31,9 @@ func TestPlans(t *testing.T) {
 			p := planOf(found[0].Plan)
 			require.Same(t, p, planOf(found[0].Plan))
 			fmt.Fprintf(&out, "%s\n  %s\n", sql, describePlan(found[0].Plan, p))
+			if p.plainOf(found[0], catalog) != nil {
+				out.WriteString("  or the plain program\n")
+			}
 		}
 		return out.String()
 	})

@@ -25,14 +25,16 @@ type (
 
 var (
 	// A statement that is a whole transaction is committed here, so that it can run again if a failover takes that commit away.
-	commitStage = stage{Name: "commit", Restart: exec.AtBegin, Enter: (*call).beginTry, Leave: (*call).commitAlone}
-	drawsStage  = stage{Name: "draws", Enter: (*call).noteOutput, Leave: (*call).keepShownDraws}
-	beginStage  = stage{Name: "begin", Enter: (*call).beginStatement}
-	answerStage = stage{Name: "answer", Enter: func(c *call) { c.s.executor.BeginAnswer(&c.Call) }, Leave: func(c *call) { c.s.executor.EndAnswer(&c.Call) }}
+	commitStage    = stage{Name: "commit", Restart: exec.AtBegin, Enter: (*call).beginTry, Leave: (*call).commitAlone}
+	drawsStage     = stage{Name: "draws", Enter: (*call).noteOutput, Leave: (*call).keepShownDraws}
+	admissionStage = stage{Name: "admission", Enter: (*call).admit}
+	beginStage     = stage{Name: "begin", Enter: (*call).beginStatement}
+	answerStage    = stage{Name: "answer", Enter: func(c *call) { c.s.executor.BeginAnswer(&c.Call) }, Leave: func(c *call) { c.s.executor.EndAnswer(&c.Call) }}
 
 	// generalStages are right for any statement.
 	generalStages = program{
-		{Name: "admission", Enter: (*call).admit},
+		admissionStage,
+		{Name: "screening", Enter: (*call).screen},
 		{Name: "timeout", Enter: (*call).startTimer, Leave: (*call).stopTimer},
 		beginStage,
 		{Name: "mechanisms", Enter: (*call).meetMechanisms, Leave: (*call).leaveMechanisms},
@@ -49,9 +51,10 @@ var (
 // call is one statement of the client's, with what each stage keeps from when it is entered until it is left.
 type call struct {
 	exec.Call
-	s *session
+	s     *session
+	plain exec.PlainCall
 
-	tries     int        // of its transaction
+	tries     int        // of its transaction, by the general program
 	start     reply.Mark // of its output
 	shifts    bool       // that mark may move, as the output has holes
 	endTimer  func()
@@ -62,9 +65,6 @@ type call struct {
 
 // dispatch runs a statement, sends its description and rows to the client, and returns its tag.
 func (s *session) dispatch(r *state.Request) (string, error) {
-	if !r.Simple {
-		s.Clock.NextMessage(1)
-	}
 	return s.run(r, (*call).choose)
 }
 
@@ -82,11 +82,24 @@ func (s *session) run(r *state.Request, choose func(*call) program) (string, err
 	return exec.Run(s.executor, &c.Call, c, choose)
 }
 
+// choose returns the program for a try. Only the first can be plain.
 func (c *call) choose() program {
-	if c.tries == 0 && (!c.Alone || c.s.Tx.State != state.NoTransaction) {
-		return generalInside
+	if c.tries > 0 {
+		return generalAlone
 	}
-	return generalAlone
+	alone := c.Alone && c.s.Tx.State == state.NoTransaction
+	if alone && c.plain.Plain == nil {
+		if plain := c.enterPlain(); plain != nil {
+			return plain
+		}
+	}
+	if !c.Simple {
+		c.s.Clock.NextMessage(1)
+	}
+	if alone {
+		return generalAlone
+	}
+	return generalInside
 }
 
 func (c *call) beginTry() { c.tries, c.start = c.tries+1, c.s.Out.Mark() }
@@ -114,7 +127,7 @@ func (c *call) commitAlone() {
 }
 
 func (s *session) commitsAtOnce(r *state.Request) bool {
-	return s.Tx.Alone && s.Tx.State == state.Implicit && r.Kind < analyze.Maintenance && r.RanAt != nil && r.RanAt.Begun() && !s.Deferral.Any()
+	return s.Tx.Alone && s.Tx.State == state.Implicit && r.Kind < analyze.Maintenance && r.RanAt != nil && r.RanAt.Begun() && (s.Tx.Plain || !s.Deferral.Any())
 }
 
 // givesWayToChildren says whether a lone statement that removes parents has been a deadlock's victim while it held them and waited for
@@ -150,17 +163,22 @@ func (c *call) keepShownDraws() {
 	}
 }
 
-// admit ends a statement that is not to run at all.
+// admit ends a statement whose transaction has failed, or has been interrupted.
 func (c *call) admit() {
 	s, r := c.s, c.Request
 	s.Attempt, s.Tx.Outcome = state.Attempt{Plan: r.Plan, Before: s.Tx.Uses}, txn.NotApplied
 	if s.Tx.Failed && !state.EndsFailure(r.Kind) {
 		c.Err = state.ErrAborted
-	} else if err := s.Tx.Interruption(); err != nil && r.Kind != analyze.Rollback && r.Kind != analyze.Commit {
-		c.Err = err
-	} else if c.Tag = ddl.SkippedMaintenance(r); c.Tag != "" {
-		s.NoRows(r)
-	} else if r.Private && (!analyze.IsOption(r.Name) || r.Kind != analyze.Set && r.Kind != analyze.Show) {
+	} else if r.Kind != analyze.Rollback && r.Kind != analyze.Commit {
+		c.Err = s.Tx.Interruption()
+	}
+}
+
+// screen ends one that no store is to see.
+func (c *call) screen() {
+	if c.Tag = ddl.SkippedMaintenance(c.Request); c.Tag != "" {
+		c.s.NoRows(c.Request)
+	} else if c.Private && (!analyze.IsOption(c.Name) || c.Kind != analyze.Set && c.Kind != analyze.Show) {
 		c.Err = state.ErrPrivate
 	}
 }
@@ -196,6 +214,7 @@ func (c *call) meetMechanisms() {
 	if c.connected = c.s.Tx.Connected(); c.connected {
 		c.s.Tx.NoteStatement(c.Plan)
 	}
+	c.s.general = true
 	c.s.Deferral.Meet(c.Request)
 }
 

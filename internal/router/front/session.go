@@ -47,6 +47,7 @@ type session struct {
 	skipping   bool // after an error in the extended protocol, until Sync
 
 	committedEarly bool // a procedure since the last Sync has been committed to its end
+	general        bool // a statement has had the general program since the session was last between transactions
 
 	executor *exec.Executor
 	exec.Parts
@@ -67,9 +68,11 @@ func newSession(r *server, conn net.Conn) *session {
 	x.Init(own, s.Parts, s, r.common.joins, r.common.lanes)
 	s.all = []state.Part{s.Clock, d, s.Sequences, s.Keeper, s.Keys, s.DDL, x}
 	s.lookout.socket, s.lookout.gone = conn, func() { s.Kill(errClientGone) }
-	s.mail.setDeadline, s.Out.To, s.Out.HasHoles = conn.SetReadDeadline, s.lookout.writer(conn), d.HasHoles
+	s.mail.setDeadline, s.Out.To, s.Out.HasHoles = conn.SetReadDeadline, s.lookout.writer(conn), s.hasHoles
 	return s
 }
+
+func (s *session) hasHoles() bool { return s.general && s.Deferral.HasHoles() }
 
 func (s *session) Reader() *wire.Reader { return s.in }
 
@@ -131,13 +134,17 @@ func (s *session) handle(kind byte, body []byte) error {
 		return io.EOF
 	case kind == 'S':
 		s.skipping = false
-		if err := cmp.Or(s.endImplicit(), s.Deferral.FillHoles()); err != nil && s.fail(err) {
+		err := s.endImplicit()
+		if s.general {
+			err = cmp.Or(err, s.Deferral.FillHoles())
+		}
+		if err != nil && s.fail(err) {
 			return s.Death()
 		}
 		return s.ready()
 	case s.skipping, kind == 'd', kind == 'c', kind == 'f': // the rest of a COPY that has failed
 		return nil
-	case kind == 'H' || kind == 'Q' && s.Deferral.HasHoles():
+	case kind == 'H' || kind == 'Q' && s.hasHoles():
 		if err := s.Deferral.FillHoles(); err != nil {
 			if s.skipping = true; s.fail(err) {
 				return s.Death()
@@ -250,7 +257,12 @@ func (s *session) ready() error {
 	s.Parsing = time.Time{}
 	s.Out.Message('Z', []byte{s.Tx.Status()})
 	s.Attempt, s.Tx.Outcome, s.committedEarly = state.Attempt{}, txn.NotApplied, false
-	s.Deferral.Meet(nil) // or an idle session would keep its last statement in memory
-	s.ReviewPins()
+	if s.general {
+		s.Deferral.Meet(nil) // or an idle session would keep its last statement in memory
+		s.general = s.Tx.State != state.NoTransaction
+	}
+	if len(s.Pinned) > 0 {
+		s.ReviewPins()
+	}
 	return s.Out.Flush()
 }

@@ -23,9 +23,9 @@ type Output struct {
 	Stands   func() bool // is set while the answer depends on a proof; it is sent only if this is true
 	Safe     func() bool // is set while the answer may show ids; it waits until they would survive a failover, or says that they will not
 
-	flushes  int
-	spool    spool // comes ahead of Buffer
-	provisos []proviso
+	flushes    int
+	spool      spool // comes ahead of Buffer
+	conditions []condition
 }
 
 // Mark is a place in the output.
@@ -89,7 +89,7 @@ func (o *Output) FlushIfFull() error {
 
 // Flush sends the output, unless it has holes, does not stand or is not safe.
 func (o *Output) Flush() error {
-	if o.Empty() || o.HasHoles() || o.Stands != nil && !o.Stands() || !o.provisosHold() || o.Safe != nil && !o.Safe() {
+	if o.Empty() || o.HasHoles() || o.Stands != nil && !o.Stands() || !o.conditionsHold() || o.Safe != nil && !o.Safe() {
 		return nil
 	}
 	return o.Send()

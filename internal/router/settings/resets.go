@@ -69,6 +69,9 @@ func (k *Keeper) optionsAmong(names []string) (options []string) {
 
 // ForeseeResets comes before anything borrows a connection for a statement.
 func (k *Keeper) ForeseeResets(st analyze.Statement, params [][]byte) {
+	if len(k.Options) == 0 {
+		return
+	}
 	for _, name := range k.resetsIn(st, params) {
 		k.resetOptions.Add(name, struct{}{})
 	}

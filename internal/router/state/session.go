@@ -204,6 +204,8 @@ func (s *Session) ForgetTransaction(committed bool) {
 	tx := &s.Tx
 	maps.DeleteFunc(s.Cursors, func(_ string, c Cursor) bool { return !c.Held || !committed && c.Declared.Equal(tx.Started) })
 	tx.Forget()
-	tx.Notifies.Clear()
+	if !tx.Plain {
+		tx.Notifies.Clear()
+	}
 	tx.block = block{}
 }

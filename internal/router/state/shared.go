@@ -8,6 +8,7 @@ import (
 	"cleave/internal/commit/xact"
 	"cleave/internal/cross/oidmap"
 	"cleave/internal/move/traffic"
+	"cleave/internal/router/contention"
 	"cleave/internal/router/failures"
 	"cleave/internal/router/notify"
 	"cleave/internal/router/trial"
@@ -33,6 +34,7 @@ type Shared struct {
 	Samples      trial.Samples
 	Failures     failures.Log
 	Versions     versions.Claims
+	Contention   contention.Counts
 
 	bodies sync.Map // givenBody -> the primary on which it has run
 }

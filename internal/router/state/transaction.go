@@ -32,6 +32,7 @@ type Transaction struct {
 type block struct {
 	State  txState
 	Failed bool
+	Plain  bool // it is one statement with the plain program, and none of the session's parts has heard of it
 	Env    *Env // the session's, before the transaction
 
 	// log is what a store must run after BEGIN to catch up: settings and open savepoints, in order.

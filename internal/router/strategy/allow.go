@@ -52,6 +52,12 @@ func PlainJoin(p *analyze.Plan) bool {
 	return p.Kind == analyze.Select && len(p.Rereads) == 0 && p.Only(pipelinedRead|analyze.TimeInText) && !p.State.Any() && !p.State.AsksServer && !p.State.AsksSetting
 }
 
+// RelatesTables says whether a statement may show or store a row of one table along with a row of another.
+func RelatesTables(p *analyze.Plan) bool {
+	other := func(rel *catalog.Relation) bool { return rel != p.Reads[0] }
+	return p.Opaque || len(p.Reads) > 1 || len(p.Reads) == 1 && (slices.ContainsFunc(p.Writes, other) || len(p.Writes) > 0 && len(p.Writes[0].ForeignKeys) > 0)
+}
+
 // SameForAll says whether such a read gives equal answers when it runs twice at one moment. No plan shows a view's built-in functions.
 func SameForAll(p *analyze.Plan) bool {
 	return !p.State.Volatile && !p.State.Calls && len(p.Stored) == 0

@@ -102,9 +102,11 @@ func (tx *Tx) Confirm(run Run, outcome error) error {
 
 // ConfirmAnswer is Confirm, and says whether the rows and notices that come ahead of an error may be sent.
 func (tx *Tx) ConfirmAnswer(run Run, outcome error) (fresh bool, _ error) {
+	if exposed, _ := tx.exposure(&run); !exposed {
+		return true, outcome
+	}
 	if outcome != nil && !MayComeOfRows(sqlstate.Of(outcome)) {
-		exposed, _ := tx.exposure(&run)
-		return !exposed || run.At.Last().Valid() && !tx.cluster.tracker.MayHaveHanded(run.At, run.Routed.Version(run.At)), outcome
+		return run.At.Last().Valid() && !tx.cluster.tracker.MayHaveHanded(run.At, run.Routed.Version(run.At)), outcome
 	}
 	err := tx.askOldOwner(run, outcome != nil)
 	return err == nil, cmp.Or(err, outcome)

@@ -320,7 +320,10 @@ func (tx *Tx) Release(p *Participant) {
 	if tx.ChangedSettings {
 		tx.session.Settle(p)
 	}
-	if tx.closeIfOutplanned(p); !p.conn.Pinned() {
+	if p.unchecked != 0 {
+		tx.closeIfOutplanned(p)
+	}
+	if !p.conn.Pinned() {
 		tx.GiveBack(p.conn)
 	}
 	p.conn = nil

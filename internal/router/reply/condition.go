@@ -1,7 +1,7 @@
 package reply
 
-// A proviso is what an answer depends on, and only its statement's end can settle.
-type proviso struct {
+// A condition is what an answer depends on, and only its statement's end can settle.
+type condition struct {
 	holds func() (bool, error)
 	from  Mark
 	void  error
@@ -17,14 +17,14 @@ func (o *Output) Provided(holds func() (bool, error), statement func() (stands b
 
 // Provide is what Provided does before the statement.
 func (o *Output) Provide(holds func() (bool, error)) {
-	o.provisos = append(o.provisos, proviso{holds: holds, from: o.Mark()})
+	o.conditions = append(o.conditions, condition{holds: holds, from: o.Mark()})
 }
 
 // Settle is what it does afterwards.
 func (o *Output) Settle(stands bool, err error) error {
-	last := len(o.provisos) - 1
-	p := o.provisos[last]
-	o.provisos[last], o.provisos = proviso{}, o.provisos[:last]
+	last := len(o.conditions) - 1
+	p := o.conditions[last]
+	o.conditions[last], o.conditions = condition{}, o.conditions[:last]
 	if p.void != nil || !stands {
 		o.dropSince(p.from)
 	}
@@ -34,9 +34,9 @@ func (o *Output) Settle(stands bool, err error) error {
 	return err
 }
 
-func (o *Output) provisosHold() bool {
-	for i := range o.provisos {
-		p, holds := &o.provisos[i], false
+func (o *Output) conditionsHold() bool {
+	for i := range o.conditions {
+		p, holds := &o.conditions[i], false
 		if p.void == nil {
 			holds, p.void = p.holds()
 		}

@@ -1,0 +1,84 @@
+// Package contention counts a router's transactions on each row that they update by key.
+//
+// It is all that an update costs for the sake of hot rows, as long as it meets nobody. So a row goes by a hash of its key, which takes
+// no allocation. Two rows with one hash would only seem more contended than they are.
+package contention
+
+import (
+	"encoding/binary"
+	"hash/maphash"
+	"strconv"
+	"sync"
+
+	"github.com/jackc/pgx/v5/pgtype"
+
+	"cleave/internal/pg/wire"
+	"cleave/internal/sql/catalog"
+)
+
+// Row stands for a row, or for all those of a table that no key names.
+type Row uint64
+
+var seed = maphash.MakeSeed()
+
+// RowOf takes the parameters that hold the values of a key's columns. It is the same in text and in binary format for integers, texts and UUIDs.
+func RowOf(table *catalog.Relation, key []*catalog.Column, q *wire.Query, params []int) Row {
+	var h maphash.Hash
+	h.SetSeed(seed)
+	h.WriteString(table.Qualified)
+	for i, param := range params {
+		column, value, isText := key[i], q.Params[param], q.ParamFormat(param) == pgtype.TextFormatCode
+		h.WriteByte(0)
+		if h.WriteString(column.Name); column.Base != nil {
+			column = column.Base
+		}
+		var buf [8]byte
+		var id pgtype.UUID
+		switch oid := column.TypeOID; {
+		case oid == pgtype.UUIDOID && isText && id.Scan(string(value)) == nil:
+			value = id.Bytes[:]
+		case oid != pgtype.Int2OID && oid != pgtype.Int4OID && oid != pgtype.Int8OID || len(value) == 0:
+		case isText:
+			if n, err := strconv.ParseInt(string(value), 10, 64); err == nil {
+				value = binary.BigEndian.AppendUint64(buf[:0], uint64(n)) //nolint:gosec // only its bits count
+			}
+		default:
+			n := int64(int8(value[0])) //nolint:gosec // it has the sign
+			for _, b := range value[1:] {
+				n = n<<8 | int64(b)
+			}
+			value = binary.BigEndian.AppendUint64(buf[:0], uint64(n)) //nolint:gosec // only its bits count
+		}
+		h.Write(value)
+	}
+	return Row(h.Sum64())
+}
+
+// Counts are those of one router. The zero value is ready.
+type Counts struct {
+	mu   sync.Mutex
+	rows map[Row]int
+}
+
+// Enter counts a transaction in on a row until Leave, and returns how many others are there.
+func (c *Counts) Enter(row Row) (others int) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if c.rows == nil {
+		c.rows = map[Row]int{}
+	}
+	others = c.rows[row]
+	c.rows[row]++
+	return others
+}
+
+// Leave undoes Enter.
+func (c *Counts) Leave(rows ...Row) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	for _, row := range rows {
+		if c.rows[row]--; c.rows[row] == 0 {
+			delete(c.rows, row)
+		}
+	}
+}
