@@ -41,6 +41,8 @@ A step that rewrites a statement gives it another analysis, so the set is looked
 
 ## One loop
 
+[Programs](programs.md) have since replaced this.
+
 A statement could run again in five places: a loop for flips and failovers, one for marks that had changed, one for a lone statement's lost commit, one for
 a migration, and a recursion for an outdated join. Each try now undoes what it must, and returns an `AgainError`. `Executor.Retry` takes back the
 output, waits, and plans the statement again.
