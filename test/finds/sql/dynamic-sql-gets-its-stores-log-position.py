@@ -1,7 +1,6 @@
 #!/usr/bin/python3
-# Expected to fail.
-"""Beside a moved table, pg_current_wal_lsn still gives that store's position if the call is in a text that the router does not read.
-So positions go back, and a reader that compares them misses rows. CONTROL=1 moves nothing."""
+"""Beside a moved table, pg_current_wal_lsn must not give that store's position if the call is in a text that the router does not read.
+Positions would go back, and a reader that compares them would miss rows. CONTROL=1 moves nothing."""
 from pair import REFUSED, pair
 from rig import CONTROL, answer, connect, verdict
 

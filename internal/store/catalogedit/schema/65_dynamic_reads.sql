@@ -1,4 +1,4 @@
--- Has a store refuse dynamic SQL that asks about sessions or statistics, and would be told of this store's alone. A router can judge
+-- Has a store refuse dynamic SQL that asks about sessions, statistics or the log, and would be told of this store's alone. A router can judge
 -- only the code that it sees, and this text may come from a row.
 --
 -- The planner consults a function's support function whenever it plans a call, in a view too, and dynamic SQL is planned each time that it runs.
@@ -42,6 +42,15 @@ BEGIN
     RETURN 0;
 END $$;
 
+CREATE FUNCTION cleave.admit_log(stack text) RETURNS bigint LANGUAGE plpgsql STABLE SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
+BEGIN
+    IF cleave.dynamic_statement(stack) IS NOT NULL THEN
+        PERFORM cleave.doom('0A000', format('dynamic SQL would get a position in the log of store %s, and clients know only the first store''s', (SELECT store FROM cleave.meta)),
+            'Get it in a statement of its own and pass it as a value.');
+    END IF;
+    RETURN 0;
+END $$;
+
 -- With a relation, it is refused only if that is another store's.
 CREATE FUNCTION cleave.admit_statistics(stack text, rel oid DEFAULT NULL) RETURNS bigint LANGUAGE plpgsql STABLE SECURITY DEFINER
 SET search_path = pg_catalog, pg_temp SET jit = off AS $$
@@ -69,9 +78,10 @@ BEGIN
     FOR subject, built_ins IN SELECT s.subject, ARRAY(SELECT oid FROM pg_proc WHERE oid < 10000 AND proname ~ names AND prosupport = 0 ORDER BY oid FOR UPDATE)
         FROM (VALUES
             ('sessions', '^pg_(lock_status|stat_get_(activity|backend_idset)|\w*blocking_pids|(cancel|terminate)_backend)$'),
+            ('log', '^pg_(current_wal_\w*lsn|switch_wal|create_restore_point|control_checkpoint)$'),
             ('statistics', '^pg_((database|tablespace)_size|stat_get_(numscans|lastscan|tuples_\w+|(live|dead)_tuples|blocks_\w+|(mod|ins)_since_\w+|'
                 '(auto)?(vacuum|analyze)_count|(last|total)_(auto)?(vacuum|analyze)_time))$')) s (subject, names)
-        WHERE s.subject <> 'sessions' OR NOT (SELECT first FROM cleave.meta)
+        WHERE s.subject = 'statistics' OR NOT (SELECT first FROM cleave.meta)
     LOOP
         CONTINUE WHEN built_ins = '{}';
         PERFORM cleave.add_helpers(format($ddl$
