@@ -201,7 +201,7 @@ func (d *Runner) broadcastAlone(p *txn.Participant, r *state.Request) (string, e
 func (d *Runner) refuseOwnIDs(r *state.Request) error {
 	for _, rel := range r.Writes {
 		if place := d.Tx.View.Place(rel.Root.Group); r.State.FillsWithID && (place.Store != d.Stores.First() || place.Peer != "") {
-			e := sqlstate.Errorf(sqlstate.Unsupported, "the rows of %s would get their own store's transaction id, and clients know only the first store's", rel)
+			e := sqlstate.Errorf(sqlstate.Unsupported, "the rows of %s would get their own store's transaction id or position in the log, and clients know only the first store's", rel)
 			e.Hint = "Add the column, set its default, and fill it with UPDATE."
 			return e
 		}

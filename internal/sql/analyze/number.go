@@ -116,14 +116,14 @@ func (a *analysis) needsFirstStore(what string) {
 	a.plan.State.FirstOnly, a.plan.SystemCatalog = what, true
 }
 
-// numbersInDDL looks for a transaction id in the values that ALTER TABLE gives to existing rows.
+// numbersInDDL looks for a transaction id or a position in the log in the values that ALTER TABLE gives to existing rows.
 func (a *analysis) numbersInDDL(tree *pg.Node) {
 	for _, cmd := range tree.GetAlterTableStmt().GetCmds() {
 		if kind := cmd.GetAlterTableCmd().GetSubtype(); kind != pg.AlterTableType_AT_AddColumn && kind != pg.AlterTableType_AT_AlterColumnType {
 			continue
 		}
 		for _, call := range Find[*pg.FuncCall](cmd) {
-			if _, name := SplitName(call.Funcname); transactionID.MatchString(name) {
+			if _, name := SplitName(call.Funcname); transactionID.MatchString(name) || ofLog.MatchString(name) {
 				a.plan.State.FillsWithID = true
 			}
 		}
