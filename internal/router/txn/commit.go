@@ -176,6 +176,9 @@ func (tx *Tx) sendCommitAnd(p *Participant, queueMore func(*Participant), querie
 	if err := tx.queueFinalWrites(p); err != nil {
 		return err
 	}
+	if p.BeforeCommit != nil {
+		p.BeforeCommit()
+	}
 	if tx.ChangedSettings {
 		p.HideToken()
 	}

@@ -21,6 +21,8 @@ type Participant struct {
 	Soiled bool       // its connection holds a session's lock of the router's own, and so can serve nobody else
 	Rank   *xact.Rank // if a batch is to finish it, in the order of a hot row
 
+	BeforeCommit func() // is called last before its COMMIT is sent, if it is a voter and is not prepared
+
 	Wiped bool   // see QueueWipe
 	wipe  func() // follows that pipeline, if it has succeeded
 

@@ -1,5 +1,4 @@
 #!/usr/bin/python3
-# Expected to fail, by a race.
 """Two commits notify in two stores. One begins to commit first, and is held up until the other has been acknowledged and seen without it.
 A listener whose router is slow meanwhile must hear them in the order in which they were seen."""
 import concurrent.futures
