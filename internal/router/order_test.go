@@ -28,6 +28,7 @@ func TestReadShowsNoCommitWithoutAnEarlierOne(t *testing.T) {
 		"old switch":   {`SET cleave.barrier = off`, count},
 		"in a block":   {`BEGIN`, count},
 		"that may err": {count + ` AND 1 / (n + 1) >= 0`},
+		"locking":      {`BEGIN`, `SELECT count(*) FROM (SELECT FROM crossed WHERE n > 0 AND NOT EXISTS (SELECT FROM plain WHERE n < 0) FOR UPDATE) locked`},
 		"cursor":       {`BEGIN`, `DECLARE c CURSOR FOR ` + count, `FETCH c`},
 	} {
 		t.Run(name, func(t *testing.T) {

@@ -10,3 +10,5 @@
 - **Why no order of steps helps.** Two servers cannot show a commit at one instant, and whoever tells the second can die first. So the second must make its reader wait or fail from `PREPARE` on.
   In stock PostgreSQL, all that stops a superuser's `SELECT` with a cached plan is `ACCESS EXCLUSIVE` on its table. Each participant would have to take that before it prepares, and two open writers of one table would then always deadlock.
   Making each read plan anew, so that a guard runs, takes a commit that invalidates plans after every read. So the choice is between this window and no direct reads.
+- **Read again.** A row security policy also runs under a cached plan. But it binds no superuser, PostgreSQL refuses `COPY FROM` under it, and it runs after the snapshot, so it could only fail the read.
+  It cannot ask the decider, so it would fail every read that meets a prepared participant, which under load is most. The argument holds.

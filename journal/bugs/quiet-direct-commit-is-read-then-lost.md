@@ -7,4 +7,7 @@
 - **Why the commit cannot be held:** in `SyncRepWaitForLSN`, the backend takes the signal, calls `ereport`, and leaves the queue in shared memory. With the log turned down it needs no system call from then until its commit shows, so nothing outside it can hold it.
   Nor can the settings be pinned: a superuser's `SET` outranks the command line, fires no trigger, and needs no privilege. Only a library in C in every backend could, and stores are stock PostgreSQL. Any direct client gets the same result by lowering `synchronous_commit`.
 - **Not chosen:** a router could hold every read's answer until a later renewal. That would close it, and put a replicated write into each read, since no router can see which sessions are quiet.
+- **Tried:** a trigger that refuses a quiet session's write, in [`experiments/held-warning`](../../experiments/held-warning/refusing_trigger.py). A table has a trigger of cleave's only while it moves, so every other would need one,
+  and nothing turns a trigger off for routers alone: `session_replication_role` would turn off their keys too. Each routed insert would pay for it: 9.0-9.2 µs of CPU against 6.4-7.7, or 18.5-18.8 with the test in `WHEN`.
+  Nor does it close the hole. A `SET` after the write passes, and so do `CREATE TABLE AS`, large objects and a lowered `synchronous_commit`. A deferred trigger [fails correct transactions](../open-in-moves.md).
 - **Test:** `test/finds/stores/quiet-direct-commit-is-read-then-lost.py`.

@@ -11,6 +11,7 @@ import (
 	"cleave/internal/router/state"
 	"cleave/internal/router/strategy"
 	"cleave/internal/router/txn"
+	"cleave/internal/sql/analyze"
 )
 
 // A quick read does not wait for its barrier. The barrier's listing goes ahead of it in its own flight, and its answer stands
@@ -27,17 +28,19 @@ var errMissedCommit = sqlstate.Errorf(sqlstate.Retry, "could not serialize acces
 
 // readRecord says whether that pays for a shape.
 type readRecord struct {
+	locksByScan bool // see strategy.LocksByScan
+
 	tame   bool // a run on old rows does no harm
 	quick  atomic.Bool
 	reruns atomic.Int32 // in a row
 	rest   atomic.Int32 // runs that are yet to wait for their barrier
 }
 
-func (x *Executor) recordOf(r *state.Request) *readRecord {
-	record, ok := r.BarrierMemo.Load().(*readRecord)
+func (x *Executor) recordOf(st analyze.Statement) *readRecord {
+	record, ok := st.BarrierMemo.Load().(*readRecord)
 	if !ok {
-		record = &readRecord{tame: join.IsTame(r.Statement, x.Tx.View.Catalog)}
-		r.BarrierMemo.Store(record)
+		record = &readRecord{tame: join.IsTame(st, x.Tx.View.Catalog), locksByScan: strategy.LocksByScan(st, x.Tx.View.Catalog)}
+		st.BarrierMemo.Store(record)
 	}
 	return record
 }
@@ -47,7 +50,7 @@ func (record *readRecord) pays() bool {
 }
 
 func (x *Executor) runListed(p *txn.Participant, r *state.Request) (tag string, err error) {
-	record, passed := x.recordOf(r), false
+	record, passed := x.recordOf(r.Statement), false
 	run := func(send func(*txn.Participant, *state.Request, strategy.Strategy) (string, error)) {
 		began := time.Now()
 		tag, err = send(p, r, x.chooseAt(p, r, strategy.Listed))

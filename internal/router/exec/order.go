@@ -24,12 +24,20 @@ func (x *Executor) ShowsOrder(marks *store.State, st analyze.Statement) []string
 	return x.scanned(marks, st)
 }
 
-func (x *Executor) scanned(marks *store.State, st analyze.Statement) (tables []string) {
-	if st.Kind != analyze.Select && st.Kind != analyze.Declare || len(st.Writes)+len(st.Locks) > 0 {
+func (x *Executor) scanned(marks *store.State, st analyze.Statement) []string {
+	if st.Kind != analyze.Select && st.Kind != analyze.Declare || len(st.Writes) > 0 {
 		return nil
 	}
+	tables := crossedTables(marks, st)
+	if tables == nil || x.pointMemoOf(st).byKey || len(st.Locks) > 0 && !x.recordOf(st).locksByScan {
+		return nil
+	}
+	return tables
+}
+
+func crossedTables(marks *store.State, st analyze.Statement) (tables []string) {
 	for _, rel := range st.Reads {
-		if name := rel.Root.Qualified; xact.Crossed(marks, name) && !x.pointMemoOf(st).byKey {
+		if name := rel.Root.Qualified; xact.Crossed(marks, name) {
 			tables = append(tables, name)
 		}
 	}
@@ -40,6 +48,14 @@ func (x *Executor) scanned(marks *store.State, st analyze.Statement) (tables []s
 func (x *Executor) keepInOrder(p *txn.Participant, r *state.Request) error {
 	var tables []string
 	switch {
+	case r.Kind == analyze.CopyOut && r.Alone && strategy.HasOneSnapshot(r.Plan):
+		// COPY takes its snapshot as it runs, which is too late for a check. So it is given one that its transaction keeps.
+		if tables = crossedTables(p.Store.Last().State, r.Statement); tables != nil && !x.Tx.KeepsSnapshot() {
+			if p.Begun() || p.Conn() != nil {
+				return nil
+			}
+			x.Tx.Begin, x.Tx.Isolation = "BEGIN ISOLATION LEVEL REPEATABLE READ", txn.RepeatableRead
+		}
 	case !x.Tx.KeepsSnapshot() || !txn.TakesSnapshot(r.Kind) || r.NoTransaction:
 	case r.Alone:
 		tables = x.scanned(p.Store.Last().State, r.Statement)

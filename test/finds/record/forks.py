@@ -23,7 +23,10 @@ def work(dsn: str, role: int | str, end: float) -> set[tuple[int, ...]]:
                         conn.execute(f"UPDATE {table} SET n = n + 1 WHERE k = %s", [role])
             else:
                 for sql in role.split(";"):
-                    if (rows := conn.execute(sql)).description:
+                    if sql.strip().startswith("COPY"):
+                        with conn.cursor().copy(sql) as copy:
+                            seen.add(tuple(int(row[-1]) for row in sorted(copy.rows())))
+                    elif (rows := conn.execute(sql)).description:
                         seen.add(tuple(n for n, in rows))
         except psycopg.errors.SerializationFailure:
             conn.execute("ROLLBACK")
