@@ -28,11 +28,10 @@ Two clients update untouched rows by a non-unique index, beside those transfers.
 | As it is | 48, 57, 29 | None |
 | List the participants before and after, and fail if one was decided | 10, 11, 14 | 15, 28 and 20: about half |
 | Bind, close the gates, execute, and open them once `backend_xmin` shows a snapshot | 6, 6, 9 | None |
-| As it is, beside one commit with a deferred trigger of 4 s | 106, 93, 107 | None |
-| The gates, beside that commit | 0, 0, 0 | HELD |
 
-A query first hopes for a quiet moment, and takes a cut only if it must. A write gets one try, so it always needs the cut. It therefore waits for any commit that holds the gate, and fails if that
-lasts. If that commit waits for one of the writer's own rows, no patience helps. Sparing keys does not rescue the check either: it only picks which correct statements fail.
+A query first hopes for a quiet moment, and takes a cut only if it must. A write gets one try, so it always needs the cut. Beside a commit with a deferred trigger of 4 s,
+the updates fell from 64-107 a second to 0-1. If that trigger waits for a row that the writer's transaction holds, no patience helps: the update got `40001` in three runs of three (`costs.py held`), where it succeeds as it is.
+Sparing keys does not rescue the check either: it only picks which correct statements fail.
 
 Not built: a savepoint would let the write run again in place of failing. But under steady commits the check fails about every other try and every long statement, so it would end at the gates too, with its draws, notices and session locks repeated.
 `REPEATABLE READ` for a lone `INSERT ... SELECT` takes the snapshot before the table locks, so after a wait for a `TRUNCATE` and a reload it would find the table empty. `COPY` does that in PostgreSQL itself.
