@@ -87,7 +87,9 @@ var steps = []step{
 		func(s *session, r *state.Request) error { return s.executor.GuardXmin(r) }},
 	{"numbers", usesNumbers, func(s *session, r *state.Request) error { return s.executor.TranslateOIDs(r) }},
 	{"channels", func(p *analyze.Plan) bool { return p.State.ListsChannels }, (*session).supplyChannels},
-	{"facts", func(p *analyze.Plan) bool { return p.State.Facts || p.State.HiddenFact != "" || p.State.HidesSource || p.State.PassesText }, (*session).supplyFacts},
+	{"facts", func(p *analyze.Plan) bool {
+		return p.State.Facts || p.State.HiddenFact != "" || p.State.HidesSource || p.State.PassesText
+	}, (*session).supplyFacts},
 	{"pages", func(p *analyze.Plan) bool { return p.State.UsesPages || p.State.HiddenPages != "" }, (*session).refuseStrayPages},
 	{"binary copy", func(p *analyze.Plan) bool { return p.Kind == analyze.CopyOut }, (*session).describeCopy},
 	{"seed", func(p *analyze.Plan) bool { return p.State.Random }, (*session).FollowSeed},
