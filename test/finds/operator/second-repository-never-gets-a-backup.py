@@ -7,7 +7,6 @@ Breaks P1 for a restored cluster, if two repositories are allowed; docs/recovery
 import pathlib
 import shutil
 import sys
-import time
 
 sys.dont_write_bytecode = True
 sys.path.insert(0, str(pathlib.Path(__file__).resolve().parents[1]))
