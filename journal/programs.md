@@ -1,6 +1,6 @@
 # How does a statement avoid the mechanisms that it has no use for?
 
-At 6b39bc26 a prepared point read entered 510 functions of the router, and an update by key that was a whole transaction 620. Of the read's, 37 belonged to hot rows.
+At 6b39bc26 a prepared point read entered 510 functions of the router, and an update by key that was a whole transaction 620. 37 of the read's belonged to hot rows.
 Nearly all only found that they had nothing to do. That cost little CPU, but any change to any mechanism could break the commonest statements.
 The retry loop was entered twice, and the session had one relay and one answer, so no statement could have run while another waited.
 
@@ -28,9 +28,9 @@ locks from one to the next. Sending any of them round the loop would route them 
 | --- | --- | --- |
 | At 6b39bc26 | 510 | 620 |
 | With the plain program's stages alone | 282 | 330 |
-| And with no call for empty work in the connection's callbacks, at `Bind` and at `Sync` | 258 | 308 |
+| And with no call for empty work in the connection's callbacks, at `Bind` and at `Sync` | 255 | 306 |
 
-`TestPlainStatementsEnterFewFunctions` counts, and holds them to half of the first row's. It subtracts a short run of a coverage build from a long one, and keeps what has run for most statements.
+`TestPlainStatementsEnterFewFunctions` counts, and holds them to 257 and 311. Those are half of an earlier count, 515 and 623. It subtracts a short run of a coverage build from a long one, and keeps what has run for most statements.
 At first the two runs took different times, and on a slow machine three functions of the router's timers were counted. What remains is mostly the protocol (50), the pool (40) and the transaction's connection (55-85).
 
 The program is for a whole transaction that reads or updates one row by key. Its allow-lists are over fields, by reflection, and not over `analyze.Traits`. Traits cover a plan's flags, but not
@@ -45,7 +45,7 @@ A table becomes hot when updates meet on its rows, so each update must be counte
 
 | Option | Why not, or why |
 | --- | --- |
-| Call `hot.Heat` from the plain program | It names the row first, which lexes the statement and converts its key: about 35 functions. |
+| Call `hot.Heat` from the plain program | It names the row first, which lexes the statement and converts its key: about 30 functions. |
 | Be plain only while no other update of the table is under way | It would pass a test with one client, and be general under any load. |
 | A second, rough counter ahead of the exact one | It misses a lone update that meets a transaction, or costs a sale two counters. |
 | **One counter for both programs, by a hash of the key** | Chosen. An update that finds its row taken has the general program, which notes the meeting. |

@@ -85,40 +85,30 @@ type try struct {
 	failedAt time.Time // of the first that had to wait
 }
 
+// tries are the latest of a statement's transaction, and of the statement itself.
+type tries struct{ transaction, statement try }
+
 // Run is the loop in which every statement runs, and runs again. It asks for the program at first, and whenever the transaction begins again.
 func Run[C any](x *Executor, call *Call, c C, choose func(C) Program[C]) (string, error) {
-	var transaction, statement try
-	program, at := choose(c), 0
-forward:
-	for ; ; at++ {
-		switch stage := &program[at]; stage.Restart {
+	var last tries
+	for program, at := choose(c), 0; ; {
+		switch program[at].Restart {
 		case AtBegin:
-			transaction.request, transaction.output, statement.failedAt = *call.Request, x.Out.Mark(), time.Time{}
+			last.transaction.request, last.transaction.output, last.statement.failedAt = *call.Request, x.Out.Mark(), time.Time{}
 		case AtSteps:
-			statement.request = *call.Request
+			last.statement.request = *call.Request
 			fallthrough
 		case AtRouting:
-			statement.output = x.Out.Mark()
+			last.statement.output = x.Out.Mark()
 		}
 		if enter := program[at].Enter; enter != nil {
 			enter(c)
 		}
 		if call.Tag == "" && call.Err == nil && at < len(program)-1 {
+			at++
 			continue
 		}
-		for {
-			if again, ok := errors.AsType[*AgainError](call.Err); ok && again.allows(program[at].Restart) {
-				last := &statement
-				if program[at].Restart == AtBegin {
-					last = &transaction
-				}
-				if call.Tag, call.Err = "", x.goBack(call.Request, last, again, program[at].Restart); call.Err == nil {
-					if at--; last == &transaction {
-						program, at = choose(c), -1
-					}
-					continue forward
-				}
-			}
+		for call.Err == nil || !x.restarts(call, &last, program[at].Restart) {
 			if at--; at < 0 {
 				return call.Tag, call.Err
 			}
@@ -126,7 +116,24 @@ forward:
 				leave(c)
 			}
 		}
+		if program[at].Restart == AtBegin {
+			program, at = choose(c), 0
+		}
 	}
+}
+
+// restarts says whether a call that has failed has been readied for another try at a place.
+func (x *Executor) restarts(call *Call, last *tries, at Restart) bool {
+	again, ok := errors.AsType[*AgainError](call.Err)
+	if !ok || !again.allows(at) {
+		return false
+	}
+	from := &last.statement
+	if at == AtBegin {
+		from = &last.transaction
+	}
+	call.Tag, call.Err = "", x.goBack(call.Request, from, again, at)
+	return call.Err == nil
 }
 
 // goBack takes back a try's output, waits, and gives the statement the plan of the latest catalog.

@@ -301,7 +301,9 @@ func (s *session) execute(f *wire.Fields) error {
 	}
 	early := st.Commits && s.Tx.State == state.NoTransaction && s.onlyFollows('H') // its client waits for it, and sends Sync later
 	r.Alone = r.Next == 'S' || st.NoTransaction || st.Commits && s.onlyFollows('S') || early
-	r.Query.Reusable = s.reusable(st, r.Alone && s.Tx.State == state.NoTransaction)
+	if st.name == "" {
+		r.Query.Reusable = s.reusable(st, r.Alone && s.Tx.State == state.NoTransaction)
+	}
 	if r.Commits { // a refusal of its row would come too late
 		r.Query.Promise = nil
 	}

@@ -103,7 +103,9 @@ func (s *session) readFollower(unread *wire.Fields, unnamed *statement, plain fu
 		return f, false
 	}
 	f.use(st)
-	f.query.Reusable = s.reusable(st, false)
+	if st.name == "" {
+		f.query.Reusable = s.reusable(st, false)
+	}
 	if kind, body = unread.Message(); kind == 'D' && string(body.Rest) == "P\x00" {
 		f.describe = true
 		kind, body = unread.Message()

@@ -48,8 +48,7 @@ func (c *call) endAsGeneral() {
 	if s.Tx.Plain {
 		return
 	}
-	s.general = true
-	s.Deferral.Meet(c.Request)
+	c.meetHotRows()
 	if _, again := errors.AsType[*exec.AgainError](c.Err); again {
 		s.rollback()
 		return

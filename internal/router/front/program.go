@@ -214,7 +214,11 @@ func (c *call) meetMechanisms() {
 	if c.connected = c.s.Tx.Connected(); c.connected {
 		c.s.Tx.NoteStatement(c.Plan)
 	}
-	c.s.general = true
+	c.meetHotRows()
+}
+
+func (c *call) meetHotRows() {
+	c.s.Out.MayHaveHoles = true
 	c.s.Deferral.Meet(c.Request)
 }
 

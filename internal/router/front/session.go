@@ -47,7 +47,6 @@ type session struct {
 	skipping   bool // after an error in the extended protocol, until Sync
 
 	committedEarly bool // a procedure since the last Sync has been committed to its end
-	general        bool // a statement has had the general program since the session was last between transactions
 
 	executor *exec.Executor
 	exec.Parts
@@ -68,11 +67,9 @@ func newSession(r *server, conn net.Conn) *session {
 	x.Init(own, s.Parts, s, r.common.joins, r.common.lanes)
 	s.all = []state.Part{s.Clock, d, s.Sequences, s.Keeper, s.Keys, s.DDL, x}
 	s.lookout.socket, s.lookout.gone = conn, func() { s.Kill(errClientGone) }
-	s.mail.setDeadline, s.Out.To, s.Out.HasHoles = conn.SetReadDeadline, s.lookout.writer(conn), s.hasHoles
+	s.mail.setDeadline, s.Out.To, s.Out.HasHoles = conn.SetReadDeadline, s.lookout.writer(conn), d.HasHoles
 	return s
 }
-
-func (s *session) hasHoles() bool { return s.general && s.Deferral.HasHoles() }
 
 func (s *session) Reader() *wire.Reader { return s.in }
 
@@ -135,7 +132,7 @@ func (s *session) handle(kind byte, body []byte) error {
 	case kind == 'S':
 		s.skipping = false
 		err := s.endImplicit()
-		if s.general {
+		if s.Out.MayHaveHoles {
 			err = cmp.Or(err, s.Deferral.FillHoles())
 		}
 		if err != nil && s.fail(err) {
@@ -144,7 +141,7 @@ func (s *session) handle(kind byte, body []byte) error {
 		return s.ready()
 	case s.skipping, kind == 'd', kind == 'c', kind == 'f': // the rest of a COPY that has failed
 		return nil
-	case kind == 'H' || kind == 'Q' && s.hasHoles():
+	case kind == 'H' || kind == 'Q' && s.Out.MayHaveHoles && s.Deferral.HasHoles():
 		if err := s.Deferral.FillHoles(); err != nil {
 			if s.skipping = true; s.fail(err) {
 				return s.Death()
@@ -257,9 +254,9 @@ func (s *session) ready() error {
 	s.Parsing = time.Time{}
 	s.Out.Message('Z', []byte{s.Tx.Status()})
 	s.Attempt, s.Tx.Outcome, s.committedEarly = state.Attempt{}, txn.NotApplied, false
-	if s.general {
+	if s.Out.MayHaveHoles { // the hot-row path has met a statement
 		s.Deferral.Meet(nil) // or an idle session would keep its last statement in memory
-		s.general = s.Tx.State != state.NoTransaction
+		s.Out.MayHaveHoles = s.Tx.State != state.NoTransaction
 	}
 	if len(s.Pinned) > 0 {
 		s.ReviewPins()

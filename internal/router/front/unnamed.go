@@ -25,10 +25,10 @@ type unnamedUses struct {
 	strategy.Reuse
 }
 
-// reusable counts a use of a statement, and returns its text if that is worth keeping prepared. A new column fails one that has
+// reusable counts a use of an unnamed statement, and returns its text if that is worth keeping prepared. A new column fails one that has
 // a star, so that must be a whole transaction, which can run again.
 func (s *session) reusable(st *statement, alone bool) string {
-	if st.name != "" || !st.keepsNoValues() || len(st.text) > maxSharedText || len(s.Pinned) > 0 || s.HasOwnObjects() || s.Off.Has(shortcut.KeptPlans) {
+	if !st.keepsNoValues() || len(st.text) > maxSharedText || len(s.Pinned) > 0 || s.HasOwnObjects() || s.Off.Has(shortcut.KeptPlans) {
 		return ""
 	}
 	uses := &planOf(st.Plan).unnamed

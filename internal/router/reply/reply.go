@@ -18,10 +18,11 @@ const FlushAt = 16 << 10
 type Output struct {
 	wire.Buffer
 
-	To       io.Writer
-	HasHoles func() bool // says whether an answer is still to be inserted; nothing is sent until it is
-	Stands   func() bool // is set while the answer depends on a proof; it is sent only if this is true
-	Safe     func() bool // is set while the answer may show ids; it waits until they would survive a failover, or says that they will not
+	To           io.Writer
+	MayHaveHoles bool        // or else HasHoles is not asked
+	HasHoles     func() bool // says whether an answer is still to be inserted; nothing is sent until it is
+	Stands       func() bool // is set while the answer depends on a proof; it is sent only if this is true
+	Safe         func() bool // is set while the answer may show ids; it waits until they would survive a failover, or says that they will not
 
 	flushes    int
 	spool      spool // comes ahead of Buffer
@@ -89,7 +90,7 @@ func (o *Output) FlushIfFull() error {
 
 // Flush sends the output, unless it has holes, does not stand or is not safe.
 func (o *Output) Flush() error {
-	if o.Empty() || o.HasHoles() || o.Stands != nil && !o.Stands() || !o.conditionsHold() || o.Safe != nil && !o.Safe() {
+	if o.Empty() || o.MayHaveHoles && o.HasHoles() || o.Stands != nil && !o.Stands() || !o.conditionsHold() || o.Safe != nil && !o.Safe() {
 		return nil
 	}
 	return o.Send()

@@ -39,7 +39,7 @@ func TestOnlyWhatIsUnsentCanBeTakenBack(t *testing.T) {
 func TestNothingIsSentPastAHoleOrAheadOfItsProof(t *testing.T) {
 	var client bytes.Buffer
 	holes := true
-	o := reply.Output{To: &client, HasHoles: func() bool { return holes }}
+	o := reply.Output{To: &client, MayHaveHoles: true, HasHoles: func() bool { return holes }}
 	hole := o.Mark()
 	o.Append(messages("2")...)
 	later := o.Mark()
