@@ -4,7 +4,6 @@ import (
 	"slices"
 
 	pg "github.com/pganalyze/pg_query_go/v6"
-	"golang.org/x/sync/errgroup"
 
 	"cleave/internal/move/replicate"
 	"cleave/internal/pg/sqlstate"
@@ -110,27 +109,6 @@ func errHiddenRoles() error {
 	e := sqlstate.Errorf(sqlstate.Unsupported, "a change to roles would reach one store only")
 	e.Hint = "Make it a statement of its own, or a DO block that has no dynamic SQL and uses no rows of any table."
 	return e
-}
-
-// noteRoleWrites follows DDL, whose changes to roles have reached every store.
-func (d *Runner) noteRoleWrites(stores []*store.Store) error {
-	var asking errgroup.Group
-	for _, at := range stores {
-		p, queries := d.Tx.Participant(at), []wire.Query{{SQL: `SELECT cleave.role_writes()`}}
-		if at.Index == 0 {
-			queries = append(queries, d.NoteRoles())
-		} else {
-			queries = append(queries, wire.Text(`SELECT cleave.protect_own_role($1)`, d.Token()))
-		}
-		asking.Go(func() error {
-			results, err := d.Tx.Exec(p, queries...)
-			if err == nil && len(stores) > 1 {
-				*d.roleWrites.Of(p) = string(results[0].Rows[0][0])
-			}
-			return err
-		})
-	}
-	return asking.Wait()
 }
 
 func (d *Runner) takeRoleWrites(p *txn.Participant, writes string) error {

@@ -51,6 +51,15 @@ END $$;
 -- here, so whatever it is called later, the note says which it is.
 CREATE TABLE cleave.shared_roles (role oid PRIMARY KEY, in_first oid NOT NULL);
 
+-- The OIDs in the first store of the roles that this one shares with it, by their names here. Those are in hex, since the session's encoding may lack them.
+CREATE FUNCTION cleave.role_ids(given text) RETURNS jsonb LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
+BEGIN
+    PERFORM cleave.require_token(given);
+    RETURN (SELECT coalesce(jsonb_object_agg(encode(convert_to(rolname, current_setting('server_encoding')), 'hex'), coalesce(in_first, oid)), '{}')
+        FROM pg_roles LEFT JOIN cleave.shared_roles ON role = oid
+        WHERE oid >= 16384 AND ((SELECT first FROM cleave.meta) OR in_first IS NOT NULL AND rolname <> current_user));
+END $$;
+
 -- Takes the OIDs of the first store's roles by name, and notes their namesakes here. It returns the statements for the shared roles that
 -- have been renamed or dropped there. Each first gives its name up, as another may have taken it. One whose new name is a team's own
 -- role's must wait for that.

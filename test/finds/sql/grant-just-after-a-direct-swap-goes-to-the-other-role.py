@@ -1,5 +1,4 @@
 #!/usr/bin/python3
-# Expected to fail, by a race.
 """Two roles swap names on a direct connection, and a GRANT comes through a router before the other store has followed. There it goes to the
 other role, for good: that one can write a moved table, and the grantee cannot. CONTROL=1 swaps the names through the router."""
 import time
@@ -12,9 +11,9 @@ with pair("CREATE TABLE a_t (id int); CREATE ROLE ann; CREATE ROLE bob", s2="") 
     ann = "SELECT 'ann'::regrole::oid"
     before = answer(later, ann)
     (p.ours if CONTROL else first).execute("ALTER ROLE ann RENAME TO x; ALTER ROLE bob RENAME TO ann; ALTER ROLE x RENAME TO bob")
-    if answer(p.ours, "GRANT INSERT ON a_t TO ann") != "GRANT":
-        verdict(True, "the grant is refused")
     deadline = time.monotonic() + 60
+    while answer(p.ours, "GRANT INSERT ON a_t TO ann") == "ERROR 40001" and time.monotonic() < deadline:
+        time.sleep(0.5)
     while answer(later, ann) == before and time.monotonic() < deadline:
         time.sleep(0.1)
     got = []
