@@ -10,6 +10,7 @@ One entry for each design decision: the problem, the options with their numbers,
 | --- | --- |
 | [outbox](outbox.md) | How do changes reach the follower, through failovers and without a replication slot? |
 | [backfill](backfill.md) | How are rows copied while they change? |
+| [giving-way](giving-way.md) | What may cancel an index build, and how does a backlog drain beside DDL? |
 | [verify](verify.md) | How are two copies compared that are never equal at one moment? |
 | [fence](fence.md) | How does a store refuse a write under an old epoch? |
 | [flip](flip.md) | How does a group change hands quickly, whatever dies? |
@@ -26,6 +27,7 @@ One entry for each design decision: the problem, the options with their numbers,
 | [hidden-work](hidden-work.md) | How does a refusal get past a function's handlers, and its DDL to the other stores? |
 | [overtaken-statements](overtaken-statements.md) | How does a router learn that a migration has overtaken a statement? |
 | [shells](shells.md) | How does a read of a placeholder fail, when PostgreSQL has no trigger on `SELECT`? |
+| [dynamic-reads](dynamic-reads.md) | How does a store refuse code that would see only its own sessions, locks or statistics? |
 | [direct-reads](direct-reads.md) | How is a direct `COPY TO` of a placeholder refused, when it plans nothing? |
 | [xmin](xmin.md) | Which uses of `xmin` can be right, when batches share one and stores count their own? |
 | [owners-code](owners-code.md) | How does the mover run a table's code without lending it a superuser's rights? |
@@ -44,6 +46,8 @@ One entry for each design decision: the problem, the options with their numbers,
 | [commit-step](commit-step.md) | Why is a commit a step of its own, and who votes in it? |
 | [transaction](transaction.md) | Where do a router's rules live, so that a new path cannot forget one? |
 | [router-layout](router-layout.md) | How is the router divided, so that several people can change it at once? |
+| [programs](programs.md) | How does a statement avoid the mechanisms that it has no use for? |
+| [pipelines](pipelines.md) | How can any mechanism's query go in another's round trip, and how do sessions share one? |
 | [receipts](receipts.md) | How does a router learn the outcome of a commit whose reply was lost? |
 | [general-path](general-path.md) | Which round trips does a transaction make that its client did not? |
 | [barrier](barrier.md) | How is a reader kept from seeing half of a commit? |
@@ -60,6 +64,7 @@ One entry for each design decision: the problem, the options with their numbers,
 | [sessions](sessions.md) | What do migration tools and roles need after a split? |
 | [time](time.md) | How does a transaction get one `now()`? |
 | [last-answers](last-answers.md) | How are notifications ordered, and a read saved that a flip overtakes? |
+| [order-of-commits](order-of-commits.md) | Which statements and listeners can be shown commits in one order? |
 
 ## Speed
 
@@ -136,14 +141,17 @@ One entry for each design decision: the problem, the options with their numbers,
 | [operators](operators.md) | What do `status`, `check` and `suggest` tell, and how do they know? |
 | [backup](backup.md) | How are all stores backed up at one moment? |
 | [feeds](feeds.md) | How does logical replication follow a flip and a failover? |
+| [readers-of-feeds](readers-of-feeds.md) | What may a router and a node change about a feed's reader? |
 | [no-restarts](no-restarts.md) | How do the stores and the secret change under load? |
 | [release](release.md) | How does a split end for one team? |
 | [trial](trial.md) | How can a team know which reads a flip would slow? |
+| [observed-tables](observed-tables.md) | How does `check` learn which tables dynamic SQL uses? |
 | [recovery](recovery.md) | How are all stores restored to one point in time? |
+| [one-holder](one-holder.md) | Who backs a store up, and what proves a backup whole? |
 | [standby-reads](standby-reads.md) | How can a standby answer as the primary would? |
 | [roll](roll.md) | How is a store told from another database of the same name? |
 | [upgrades](upgrades.md) | How does a running cluster get a new store format? |
-| [earlier-releases](earlier-releases.md) | What did 0.1.0 to 0.3.0 change, and how does one upgrade from them? |
+| [earlier-releases](earlier-releases.md) | What did 0.1.0 to 0.5.0 change, and how does one upgrade from them? |
 | [privileges](privileges.md) | How much privilege does cleave need? |
 | [teams](teams.md) | How does a team move its own group without the cluster's secret? |
 | [systemd](systemd.md) | Do the units work under a real systemd? |
@@ -183,6 +191,7 @@ The code, the metrics and these entries use the words of [the glossary](../docs/
 | pattern, shape | A statement without its values and comments |
 | peer | Follower |
 | pin | Pinned connection |
+| program | The stages that a statement goes through: *general* for any, *plain* for a lone read or update by key. A *call* is one run of it. |
 | ranked | Said of a branch, which is finished in ticket order |
 | rider | A holder's insert that cannot fail, and is sent with the commit |
 | roamer | A statement that may lock any row of a hot table |
@@ -194,3 +203,5 @@ The code, the metrics and these entries use the words of [the glossary](../docs/
 | step | In a plan, a rewrite or a refusal before the statement runs |
 | strategy, path | How a router runs a statement, and a commit |
 | stream | Relay |
+
+Older entries use names that the code has dropped; [pipelines](pipelines.md#names) translates them.
