@@ -1,0 +1,53 @@
+#!/usr/bin/python3
+# Expected to fail.
+"""A primary's machine is paused while its `expire` runs. Its successor takes a full backup, which is the only one kept, and confirms a point. The machine wakes,
+and `expire` removes that backup before its supervisor can end it. The point is lost.
+
+Cause: pgBackRest removes each backup that was not in backup.info when it read that, and a repository has nothing to fence it with. CONTROL=1 ends it unwoken.
+"""
+import fcntl
+import os
+import signal
+from pathlib import Path
+
+from archive_kit import listed, repository, start_archive, try_point, until, whole, wrap_pgbackrest
+from rig import CONTROL, cluster, send, verdict
+
+
+def state():
+    return Path(f"/proc/{pid}/stat").read_text().rpartition(")")[2].split()[0]
+
+
+with repository() as conf, cluster("shared", routers=1) as c:
+    folder = conf.parent
+    conf.write_text(conf.read_text().replace("retention-full=2", "retention-full=1"))
+    (folder / "hold").touch()
+    wrap_pgbackrest(c, folder, f'[ "$1" = expire ] && mv {folder}/hold {folder}/held.$$ 2>/dev/null && kill -STOP $$')
+    start_archive(c, conf)
+    pid = int(until(lambda: next(folder.glob("held.*")), 200).suffix[1:])
+    c.paused.append(pid)
+    until(lambda: state() == "T")
+    whole(c)
+    old = c.primary("shared")["name"]
+    machine = c.pids(old)
+
+    # A lease on the draft of backup.info holds it just after it has read that file.
+    draft = folder / "files/backup/live-shared/backup.info.pgbackrest.tmp"
+    draft.touch()
+    os.chown(draft, draft.parent.stat().st_uid, -1)
+    signal.signal(signal.SIGIO, signal.SIG_IGN)
+    with draft.open() as lease:
+        fcntl.fcntl(lease, fcntl.F_SETLEASE, fcntl.F_RDLCK)
+        send([pid], signal.SIGCONT)
+        until(lambda: fcntl.fcntl(lease, fcntl.F_GETLEASE) == fcntl.F_UNLCK)
+        c.paused += machine
+        send([pid, *machine], signal.SIGSTOP)
+        until(lambda: state() == "T")
+
+    new = until(lambda: next(n["name"] for n in c.nodes("shared") if n["role"] == "primary" and n["name"] != old), 120)
+    until(lambda: try_point(c), 200)
+    c("pgbackrest", new, "--", "backup", "--type=full", "--start-fast")
+    point = until(lambda: try_point(c), 200)
+    send([pid], signal.SIGKILL if CONTROL else signal.SIGCONT)
+    until(lambda: state() == "Z")
+    verdict(point in (got := listed(c)), f"expected the confirmed point {point} in the list, got {got}")
