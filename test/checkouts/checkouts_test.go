@@ -40,8 +40,8 @@ func chosenCheckouts(t *testing.T) []*checkout {
 		return sweep(forced)
 	}
 	var all []*checkout
-	for i := range *seeds {
-		all = append(all, generate(*firstSeed+i, forced))
+	for _, s := range seedings() {
+		all = append(all, generate(s, forced))
 	}
 	return all
 }

@@ -63,9 +63,25 @@ type checkout struct {
 	off    shortcut.Set      // in its clients' sessions
 }
 
+// seeding is one run of a seed.
+type seeding struct {
+	name string
+	seed uint64
+	off  shortcut.Set
+}
+
+func seedings() (all []seeding) {
+	for seed := *firstSeed; seed < *firstSeed+*seeds; seed++ {
+		for i, off := range shortcut.Draw(seed) {
+			all = append(all, seeding{fmt.Sprint("seed", seed, strings.Repeat("b", i)), seed, off})
+		}
+	}
+	return all
+}
+
 // generate leaves about half of the traits at their plainest, and most checkouts blind.
-func generate(seed uint64, forced map[string]string) *checkout {
-	random := rand.New(rand.NewPCG(seed, 0))
+func generate(s seeding, forced map[string]string) *checkout {
+	random := rand.New(rand.NewPCG(s.seed, 0))
 	chosen := map[string]string{}
 	for _, t := range traits {
 		chosen[t.name] = t.choices[random.IntN(len(t.choices))]
@@ -74,8 +90,8 @@ func generate(seed uint64, forced map[string]string) *checkout {
 		}
 	}
 	maps.Copy(chosen, forced)
-	c := newCheckout(fmt.Sprint("seed", seed), chosen)
-	if c.off = shortcut.Draw(seed); c.mustNotHold() { // which is what these are for
+	c := newCheckout(s.name, chosen)
+	if c.off = s.off; c.mustNotHold() { // which is what these are for
 		c.off &^= shortcut.Deferral | shortcut.Branches | shortcut.LocalSettings
 	}
 	return c

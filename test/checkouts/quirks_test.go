@@ -223,10 +223,10 @@ func TestSchemasGetOnePostgreSQLsAnswers(t *testing.T) {
 	for i, q := range quirks {
 		designs = append(designs, newDesign(fmt.Sprint("only", i), rand.New(rand.NewPCG(*firstSeed, uint64(i))), 1, q))
 	}
-	for seed := *firstSeed; seed < *firstSeed+*seeds; seed++ {
-		random := rand.New(rand.NewPCG(seed, 0))
-		d := newDesign(fmt.Sprint("seed", seed), random, 15, mix(random, quirks)...)
-		d.split, d.off = seed%2 == 0 && !d.hasFeed(), shortcut.Draw(seed)
+	for _, s := range seedings() {
+		random := rand.New(rand.NewPCG(s.seed, 0))
+		d := newDesign(s.name, random, 15, mix(random, quirks)...)
+		d.split, d.off = s.seed%2 == 0 && !d.hasFeed(), s.off
 		designs = append(designs, d)
 	}
 	cluster := clustertest.Start(t, clustertest.Options{Stores: []string{"shared", "east"}, Routers: 1, Settings: map[string]string{"wal_level": "logical"}})

@@ -13,7 +13,6 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
-	"cleave/internal/base/shortcut"
 	"cleave/internal/testkit/clustertest"
 )
 
@@ -267,10 +266,10 @@ func TestScatteredSchemasGetOnePostgreSQLsAnswers(t *testing.T) {
 	cluster := clustertest.Start(t, clustertest.Options{Stores: []string{"shared", "east", "west"}, Nodes: 3, Routers: 2, Settings: map[string]string{"wal_level": "logical"}})
 	execute(t, cluster.DSN(0), rolesSQL)
 	plain, counts := newPlain(t, 1, nil)[0].dsns[0], map[string]int{}
-	for seed := *firstSeed; seed < *firstSeed+*seeds; seed++ {
-		random := rand.New(rand.NewPCG(seed, 1))
-		d := newDesign(fmt.Sprint("seed", seed), random, 4, mix(random, quirks)...)
-		d.off = shortcut.Draw(seed)
+	for _, s := range seedings() {
+		random := rand.New(rand.NewPCG(s.seed, 1))
+		d := newDesign(s.name, random, 4, mix(random, quirks)...)
+		d.off = s.off
 		t.Run(d.quirk.name, func(t *testing.T) {
 			t.Logf("shortcuts off: [%s]", d.off)
 			(&scattered{design: d, t: t, random: random, cluster: cluster, plain: plain, counts: counts}).try()

@@ -8,6 +8,8 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
+
+	"cleave/internal/base/shortcut"
 )
 
 var actions = []string{"NO ACTION", "RESTRICT", "CASCADE", "CASCADE", "SET NULL", "SET DEFAULT"}
@@ -103,11 +105,11 @@ func keySeeds() (list []uint64) {
 func TestRandomForeignKeys(t *testing.T) {
 	t.Parallel()
 	for _, seed := range keySeeds() {
-		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
+		runSeed(t, seed, func(t *testing.T, off shortcut.Set) {
 			g := &generator{Rand: rand.New(rand.NewPCG(seed, 1))}
 			schema := g.keyedSchema()
 			t.Log(schema)
-			p := newSeededPair(t, seed, schema)
+			p := newPairWithout(t, off, schema)
 			p.must(byIndex)
 			var tally tally
 			p.betweenFlips(g, seed, func() { p.keyedTransaction(g, &tally) })

@@ -39,11 +39,22 @@ func newPair(t *testing.T, schema string) *pair {
 	return start(t, schema)
 }
 
-// newSeededPair goes without the shortcuts that its seed draws.
-func newSeededPair(t *testing.T, seed uint64, schema string) *pair {
+func newPairWithout(t *testing.T, off shortcut.Set, schema string) *pair {
 	t.Parallel()
-	t.Logf("shortcuts off: [%s]", shortcut.Draw(seed))
-	return startWithout(t, shortcut.Draw(seed), schema)
+	t.Logf("shortcuts off: [%s]", off)
+	return startWithout(t, off, schema)
+}
+
+// newSeededPair is for a test with one run. It goes without the shortcuts that its seed draws, if any.
+func newSeededPair(t *testing.T, seed uint64, schema string) *pair {
+	return newPairWithout(t, slices.Max(shortcut.Draw(seed)), schema)
+}
+
+// runSeed has a subtest for each of a seed's runs.
+func runSeed(t *testing.T, seed uint64, run func(t *testing.T, off shortcut.Set)) {
+	for i, off := range shortcut.Draw(seed) {
+		t.Run(fmt.Sprint("seed ", seed, strings.Repeat("b", i)), func(t *testing.T) { run(t, off) })
+	}
 }
 
 func start(t testing.TB, schema string) *pair { return startWithout(t, 0, schema) }

@@ -8,6 +8,8 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
+
+	"cleave/internal/base/shortcut"
 )
 
 var (
@@ -20,9 +22,9 @@ var (
 func TestRandomStatements(t *testing.T) {
 	t.Parallel()
 	for seed := *firstSeed; seed < *firstSeed+*seeds; seed++ {
-		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
+		runSeed(t, seed, func(t *testing.T, off shortcut.Set) {
 			g := &generator{Rand: rand.New(rand.NewPCG(seed, 0))}
-			p := newSeededPair(t, seed, g.schema())
+			p := newPairWithout(t, off, g.schema())
 			if seed%2 == 0 {
 				p.must(g.roles())
 			}

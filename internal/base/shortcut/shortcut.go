@@ -86,9 +86,15 @@ func Off(startup map[string]string) (off Set, _ error) {
 	return off, nil
 }
 
-// Draw returns those that a generated test goes without. Of three seeds in a row, such as 1, 2 and 3, the first keeps all, as users do.
-// The second loses some at random, and the third the rest.
-func Draw(seed uint64) Set {
+// Draw returns what each run of a generated test's seed goes without. The first run keeps all, as users do. Two seeds in six, such as 2 and 3,
+// have a second run: one loses some at random, and the other the rest.
+func Draw(seed uint64) []Set {
 	some := Set(rand.New(rand.NewPCG((seed+2)/3, 0)).Uint32()) & All
-	return [...]Set{All &^ some, 0, some}[seed%3]
+	switch seed % 6 {
+	case 2:
+		return []Set{0, some}
+	case 3:
+		return []Set{0, All &^ some}
+	}
+	return []Set{0}
 }

@@ -34,6 +34,7 @@ func TestOnlyATestsRouterTakesTheParameter(t *testing.T) {
 
 // The differential tests run three seeds unless they are told otherwise.
 func TestTheFirstSeedsTryEveryShortcutOnAndOff(t *testing.T) {
-	require.Zero(t, Draw(1))
-	require.Equal(t, All, Draw(2)|Draw(3))
+	require.Equal(t, []Set{0}, Draw(1))
+	require.Zero(t, Draw(2)[0]|Draw(3)[0])
+	require.Equal(t, All, Draw(2)[1]|Draw(3)[1])
 }
