@@ -25,7 +25,7 @@ A backlog was one batch with one position, so DDL that came more often than the 
 The first version was right and slow. With a migration every 1.5 s, each of which had the table for about 1 s, it deleted 27,000 stale rows a second and read 10,000 again: a million would have
 taken 150 s. Since the position had moved, DDL no longer waited its 5 s for the follower, and the slices had shrunk to where their fixed cost ruled. Now DDL waits for a backlog too, and a slice shrinks only while none commits.
 
-These are single runs on four cores whose host took about half of their time. A million rows beside migrations drained in 69 s. Three runs on still busier cores missed the script's 75 s,
+These are single runs on four cores whose host took about half of their time. A million rows beside migrations drained in 69 s. Three runs on still busier cores took over 75 s,
 where one batch with no migration took 52. With 300,000 rows, side by side, it took 53 s, and the old position never moved.
 
 A batch turns into a backlog only after it has lost a second, since each key is then written twice more. Still whole: the parking, which holds one snapshot, and the changes of a table with no key,
