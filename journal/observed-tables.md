@@ -11,10 +11,11 @@
 
 The counts include what PostgreSQL does for foreign keys, which routers keep between stores. So a parent that is only read, or a child that a key's action
 reaches, is left out, unless the statement has newly taken the `ACCESS SHARE` lock of a plain query on it. A key's check takes `ROW SHARE`. What DDL has locked is left out too.
+The lock alone missed a parent that the transaction had already read. So a parent also counts if it has had more scans than one for each key and row written, unless it is partitioned.
 
 Each count walks `pg_class` and `pg_locks`, so it is not taken on every run. A router observes a statement's first eight runs in each 30 s, and then one whenever its runs have doubled:
 20 of 50,000. A statement with no dynamic SQL pays nothing, and none pays a round trip but `COPY`.
 
 One run through a trigger blocks the flip. Any other statement must have been seen five times, since migrations fill tables from `DO` blocks once.
 
-Not seen: a branch that the sample misses, a procedure that commits, and a deferred trigger that fires at a `COMMIT`.
+Not seen: a second read of a partitioned parent, or one that hides among checks that PostgreSQL skipped; a branch that the sample misses, a procedure that commits, and a deferred trigger that fires at a `COMMIT`.

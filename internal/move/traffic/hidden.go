@@ -89,7 +89,7 @@ func unaccounted(plan *analyze.Plan, uses map[*catalog.Relation]counted) (hidden
 		if among(plan.Writes, plan.Locks, plan.Sequences) || use.writes == 0 && among(plan.Reads) {
 			continue
 		}
-		if use.queried || !byKey(rel, use.writes > 0, uses) {
+		if use.queried || !byKey(rel, uses) {
 			hidden = append(hidden, rel)
 		}
 	}
@@ -98,16 +98,26 @@ func unaccounted(plan *analyze.Plan, uses map[*catalog.Relation]counted) (hidden
 
 func acts(a catalog.Action) bool { return a != catalog.NoAction && a != catalog.Restrict }
 
-// byKey says whether a foreign key's check or action may be what has used a table. Routers do those between stores.
-func byKey(rel *catalog.Relation, written bool, uses map[*catalog.Relation]counted) bool {
+// byKey says whether foreign keys' checks or actions may be all that has used a table. Routers do those between stores.
+// A check scans its parent once for each row written, or at most each of its partitions.
+func byKey(rel *catalog.Relation, uses map[*catalog.Relation]counted) bool {
+	written, checks := uses[rel].writes > 0, map[*catalog.ForeignKey]int{}
 	for other, use := range uses {
+		if other == rel || use.writes == 0 {
+			continue
+		}
 		for _, k := range slices.Concat(other.ForeignKeys, other.ReferencedBy, rel.ForeignKeys, rel.ReferencedBy) {
-			checksParent := k.Child.Root == other && k.Parent.Root == rel && !written
-			reachesChild := k.Parent.Root == other && k.Child.Root == rel && (!written || acts(k.OnDelete) || acts(k.OnUpdate))
-			if other != rel && use.writes > 0 && (checksParent || reachesChild) {
+			if k.Parent.Root == other && k.Child.Root == rel && (!written || acts(k.OnDelete) || acts(k.OnUpdate)) {
 				return true
+			}
+			if k.Child.Root == other && k.Parent.Root == rel && !written {
+				checks[k] = use.writes
 			}
 		}
 	}
-	return false
+	scans := 0
+	for _, rows := range checks {
+		scans += rows
+	}
+	return scans > 0 && (uses[rel].reads <= scans || len(rel.Children) > 0)
 }

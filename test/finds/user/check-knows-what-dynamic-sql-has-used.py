@@ -21,6 +21,8 @@ TRIGGERS = {
     "copied": ("UPDATE tallies SET n = n + 1", True),
     "in_block": ("UPDATE tallies SET n = n + 1", True),
     "own": ("INSERT INTO own_log (author) VALUES (1)", False),  # whose key is checked across the border
+    "keyed": ("INSERT INTO keyed_log SELECT g % 2 + 1, 1, g FROM generate_series(1, 9) g", False),  # as are three, one to partitions
+    "reads_again": ("SELECT uses FROM authors WHERE id = 1", True),
     "nothing": ("SELECT 1", False),
     "migrated": ("SELECT 1", False),
 }
@@ -30,6 +32,9 @@ with cluster("shared,s1", nodes=1, routers=1) as c:
         CREATE TABLE tallies (id int, n int); INSERT INTO tallies VALUES (1, 0);
         CREATE TABLE events (id int) PARTITION BY LIST (id); CREATE TABLE event1 PARTITION OF events FOR VALUES IN (1);
         CREATE TABLE own_log (id serial PRIMARY KEY, author int REFERENCES authors ON DELETE CASCADE);
+        CREATE TABLE years (id int PRIMARY KEY) PARTITION BY RANGE (id); CREATE TABLE early PARTITION OF years FOR VALUES FROM (0) TO (5);
+        CREATE TABLE late PARTITION OF years DEFAULT; INSERT INTO years SELECT generate_series(1, 9);
+        CREATE TABLE keyed_log (author int REFERENCES authors, editor int REFERENCES authors, year int REFERENCES years);
         CREATE TABLE jobs (id int); CREATE TABLE targets (id int); CREATE TABLE called (id int);
         CREATE FUNCTION run() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN EXECUTE convert_from(decode(TG_ARGV[0], 'hex'), 'UTF8'); RETURN NULL; END $$;
         CREATE FUNCTION size_of(t text) RETURNS int LANGUAGE plpgsql AS $$ DECLARE n int; BEGIN EXECUTE format('SELECT count(*) FROM %I', t) INTO n; RETURN n; END $$""")
@@ -39,16 +44,19 @@ with cluster("shared,s1", nodes=1, routers=1) as c:
         conn.execute(f"CREATE TRIGGER run AFTER INSERT ON {name} FOR EACH ROW EXECUTE FUNCTION run('{sql.encode().hex()}')")
     expected = {name: crosses for name, (_, crosses) in TRIGGERS.items()} | {"targets": True, "called": True}
     for name in expected:
-        c("group", "create", name, "--owner", name, "--tables", "own,own_log" if name == "own" else name)
+        c("group", "create", name, "--owner", name, "--tables", f"{name},{name}_log" if name in ("own", "keyed") else name)
     conn.execute("DO $$ BEGIN EXECUTE 'INSERT INTO mig' || 'rated (author) VALUES (1)'; END $$")
     for _ in range(6):
-        for name in TRIGGERS.keys() - {"copied", "in_block"}:
+        for name in TRIGGERS.keys() - {"copied", "in_block", "reads_again"}:
             conn.execute(f"INSERT INTO {name} (author) VALUES (%s)", [1])
         with conn.cursor().copy("COPY copied (author) FROM STDIN") as rows:
             rows.write_row([1])
         with conn.transaction():
             conn.execute("UPDATE tallies SET n = 0")
             conn.execute("INSERT INTO in_block (author) VALUES (1)")
+        with conn.transaction():
+            conn.execute("SELECT FROM authors")
+            conn.execute("INSERT INTO reads_again (author) VALUES (1), (2)")
         conn.execute("INSERT INTO jobs VALUES (1)")
         conn.execute("SELECT size_of('called')")
 

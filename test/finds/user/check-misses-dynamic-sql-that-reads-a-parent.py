@@ -1,9 +1,8 @@
 #!/usr/bin/python3
-# Expected to fail.
 """A checkout reads its customer, and then inserts an order whose trigger reads that customer again by dynamic SQL. `check` passes, and after the flip
 every checkout fails.
-Cause: a parent's read is put down to the foreign key unless the statement has newly taken ACCESS SHARE on it (move/traffic/hidden.go), and the
-transaction has that lock already. CONTROL=1 leaves the first read out."""
+The transaction has the parent's ACCESS SHARE lock already, so only the number of scans tells that read from the foreign key's.
+CONTROL=1 leaves the first read out."""
 import pathlib
 import sys
 import time
