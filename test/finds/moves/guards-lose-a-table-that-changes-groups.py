@@ -29,7 +29,7 @@ with cluster("shared,s1", nodes=1, routers=1) as c:
     for _ in range(10):
         assert answer(caller, "SELECT report(%s, 11)", ["balance"]) == [(0,)]
     if not CONTROL:
-        c("flip", "g")
+        c("flip", "g", "--force")  # `check` may have seen the dynamic call
     db.execute("UPDATE accounts SET v = 7 WHERE k = 11")
     got += [
         (answer(deleter, f"DELETE FROM accounts WHERE ctid = '{place}' RETURNING k"), [[(3,)], RETRY]),
