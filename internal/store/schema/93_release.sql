@@ -68,11 +68,12 @@ CREATE FUNCTION cleave.dependant_of(gone jsonb) RETURNS text LANGUAGE sql SET se
             concat_ws('|', named || '(?:\.[\w$"]+\s*%\s*|\s*%\s*row)type', '::\s*' || named, '\mas\s+' || named || '(?=\s*[)[])',
                 '(?:declare|;)\s*(?!truncate|lock|analy|return|table)[\w$"]+\s+(?:constant\s+)?' || named || '(?=\s*(?:[;:=[]|default|not))') AS borrows,
             (SELECT '\mreg(?:class|type)\M|\m(?:pg_get_serial_sequence|has_\w+_privilege|' || string_agg(DISTINCT regexp_replace(proname, '\W', '\\\&', 'g'), '|') || ')\s*\('
-                FROM pg_proc WHERE 'regclass'::regtype = ANY (proargtypes) AND pronamespace <> 'cleave'::regnamespace) AS looks_up
+                FROM pg_proc WHERE 'regclass'::regtype = ANY (proargtypes) AND pronamespace <> 'cleave'::regnamespace) AS looks_up,
+            '\m(?:next|curr|set)val\s*\(\s*''(?!' || named || ''')[\w$."]+''(?:\s*::\s*regclass)?(?=\s*[,)])' AS draws -- from a sequence that stays
         FROM cleave.any_name_of(gone, false) named)
     SELECT min('function ' || function) FROM cleave.stored_code(), patterns
     WHERE CASE WHEN needed THEN code ~* borrows OR code ~* calls OR EXISTS (
-            SELECT FROM regexp_split_to_table(regexp_replace(code, '(?<=\w)\s*::\s*regclass\s*::\s*(?:text|name|varchar)', '', 'gi'), ';|\m(?:then|loop|begin)\M', 'i') piece
+            SELECT FROM regexp_split_to_table(regexp_replace(code, '(?<=\w)\s*::\s*regclass\s*::\s*(?:text|name|varchar)|' || draws, '', 'gi'), ';|\m(?:then|loop|begin)\M', 'i') piece
             WHERE piece ~* looks_up AND piece ~* format('''(?:%1$s|\{(?:[^'']*,)?\s*%1$s\s*(?:,[^'']*)?\})''', named))
         ELSE NOT is_trigger AND code ~* borrows AND regexp_replace(code, borrows, '', 'gi') !~* ('\m(?:from|join|into|update|table)\s+(?:only\s+)?' || named) END
 $$;

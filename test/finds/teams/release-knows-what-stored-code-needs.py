@@ -17,6 +17,7 @@ NEEDY = [
     "DECLARE other regclass := 'addresses'; BEGIN",
     "BEGIN PERFORM is_other('customers');",
     "BEGIN PERFORM pg_get_serial_sequence('customers', 'id');",
+    "BEGIN PERFORM nextval('orders_id_seq'), nextval('public.customers_id_seq');",
     "DECLARE address addresses.email%TYPE; BEGIN",
     "DECLARE change noted; BEGIN",
     "DECLARE one buyer; BEGIN",

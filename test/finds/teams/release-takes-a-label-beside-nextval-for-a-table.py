@@ -1,7 +1,6 @@
 #!/usr/bin/python3
-# Expected to fail.
-"""A trigger logs an event with nextval() of its own sequence and the label 'customers'. It needs nothing of the table of that name, but the
-release is refused. CONTROL=1 uses another label."""
+"""A trigger logs an event with nextval() of its own sequence and the label 'customers'. It needs nothing of the table of that name, so the
+release must not be refused. CONTROL=1 uses another label."""
 import pathlib
 import sys
 
