@@ -32,10 +32,11 @@ func (m moment) filledViews(ctx context.Context) (filled []string, _ error) {
 }
 
 // refreshSQL fills materialized views, each in a session like its owner's. One can read another through a function, which the catalog
-// does not show, so each that finds another empty is tried again. A custom setting cannot be made unknown again, so views with none come first.
+// does not show, so each that finds another empty is tried again. A custom setting cannot be made unknown again, so views that bring the fewest come first.
 const refreshSQL = `
 DECLARE
-    pending jsonb[] := ARRAY(SELECT v FROM jsonb_array_elements(%s) WITH ORDINALITY a (v, n) ORDER BY v -> 'settings' <> '{}', n);
+    pending jsonb[] := ARRAY(SELECT v FROM jsonb_array_elements(%s) WITH ORDINALITY a (v, n)
+        ORDER BY (SELECT count(*) FROM jsonb_object_keys(v -> 'settings') name WHERE current_setting(name, true) IS NULL), n);
     refresh text;
     filled jsonb;
     were jsonb;

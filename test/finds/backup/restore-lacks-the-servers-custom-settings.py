@@ -21,10 +21,12 @@ with plain(settings="-c app.zone=eu --app.hidden=eu") as database, plain(PORT + 
     for view, value in VIEWS.items():
         owner.execute(f"CREATE MATERIALIZED VIEW {view} AS SELECT * FROM sales WHERE region = {value}")
     admin.execute("CREATE MATERIALIZED VIEW unset AS SELECT * FROM sales WHERE region = 'eu' AND current_setting('app.tenant', true) IS NULL AND session_user = 'app'")
+    admin.execute("CREATE ROLE tokyo LOGIN; ALTER ROLE tokyo SET timezone = 'Asia/Tokyo'; GRANT CREATE ON SCHEMA public TO tokyo; GRANT SELECT ON sales TO tokyo")
+    connect(database.replace("app@", "tokyo@")).execute("CREATE MATERIALIZED VIEW zoned AS SELECT * FROM sales WHERE region = coalesce(current_setting('app.tenant', true), 'eu')")
     admin.execute("SET app.own = 'eu'; CREATE MATERIALIZED VIEW applications AS SELECT * FROM sales WHERE region = current_setting('app.own', true)")
     with adopted(database) as c:
         c("backup", c.dir / "all.sql")
         dsn, done = restore(server, "restored", c.dir / "all.sql")
-    got = {view: answer(connect(dsn), f"TABLE {view}") for view in [*VIEWS, "unset"]}
+    got = {view: answer(connect(dsn), f"TABLE {view}") for view in [*VIEWS, "unset", "zoned"]}
     verdict(done.returncode == 0 and all(rows == [("eu",)] for rows in got.values()) and "public.applications" in done.stderr and done.stderr.count("WARNING") == 1,
             f"expected one row in each, and a warning of the last view, got {got} and {done.stderr!r}")
