@@ -21,8 +21,17 @@ Each node has a lock of its own. So a switchover in a backup, or a nightly `expi
 Backups run with `--no-expire-auto`. The primary expires only after it has seen the new one whole and without bad pages, or a deposed primary's hollow backup would push a good one out of retention.
 A separate `expire` ignores the option `expire-auto`, so that is read from `pgbackrest help`. A damaged backup is passed over and never deleted, so it counts towards retention.
 
-Left: an `expire` that is paused after reading `backup.info`, for as long as its successor's whole backup, removes that backup if it wakes before its supervisor ends it. Points then fall back on the one before.
-Nothing can fence it in the repository, so keep two full backups.
+## An expire that wakes
+
+An `expire` whose machine is paused after it has read `backup.info` removes its successor's backups, if it wakes before its supervisor ends it. It keeps the backups that it knew, and all the log after them.
+So points are lost only if those have expired meanwhile, or the log has a gap. Keep two full backups. This is open.
+
+| Option | Verdict |
+| --- | --- |
+| A fence in the repository | Nothing is read or written between its listing and its removals. |
+| A timer that kills it, and a successor that waits that out | A paused machine's clock may stop too. |
+| Note each expiry in the store, and expire nothing while an earlier one may live | A machine that never returns would stop all expiry, and a gap still loses points. |
+| `expire --dry-run`, and `repo-rm` of only what is older than this primary's own backup | It would be sure, since such a name is never needed again. But it goes by the text of a log, and leaves `backup.info` wrong until the next backup. Not built. |
 
 ## Two repositories
 

@@ -11,7 +11,7 @@ import signal
 from pathlib import Path
 
 from archive_kit import listed, repository, start_archive, try_point, until, whole, wrap_pgbackrest
-from rig import CONTROL, cluster, send, verdict
+from rig import CONTROL, cluster, connect, send, verdict
 
 
 def state():
@@ -44,9 +44,10 @@ with repository() as conf, cluster("shared", routers=1) as c:
         send([pid, *machine], signal.SIGSTOP)
         until(lambda: state() == "T")
 
-    new = until(lambda: next(n["name"] for n in c.nodes("shared") if n["role"] == "primary" and n["name"] != old), 120)
+    new = until(lambda: next(n for n in c.nodes("shared") if n["role"] == "primary" and n["name"] != old), 120)
     until(lambda: try_point(c), 200)
-    c("pgbackrest", new, "--", "backup", "--type=full", "--start-fast")
+    connect(new["dsn"]).execute("CHECKPOINT")  # pgBackRest wants one on the new timeline
+    c("pgbackrest", new["name"], "--", "backup", "--type=full", "--start-fast")
     point = until(lambda: try_point(c), 200)
     send([pid], signal.SIGKILL if CONTROL else signal.SIGCONT)
     until(lambda: state() == "Z")
