@@ -26,6 +26,8 @@ const (
 	heldNote     = "archiver_held" // see holdArchiver
 	scriptFile   = "pgbackrest.sh" // a backup wants to see that word in archive_command
 	stanzaNote   = "stanza"        // what follows the store's name in that of its stanza, if anything
+	plainNote    = "unencrypted"   // the repositories where its stanza lacks the cipher in conf.d
+	foundedNote  = "founded"       // the repositories that have had its stanza
 )
 
 // Archiver returns the options with which pgBackRest works on a node of this machine.
@@ -36,7 +38,8 @@ func Archiver(c *config.Cluster, sc config.Store, n config.Node) pgbackrest.Opti
 	}
 	host, port, _ := net.SplitHostPort(config.Bound(n.Postgres))
 	ending, _ := os.ReadFile(filepath.Join(dir, stanzaNote))
-	o := pgbackrest.New(c.Archive.PGBackRest).With("stanza", c.Archive.StanzaOf(sc)+string(ending)).
+	stanza := c.Archive.StanzaOf(sc) + string(ending)
+	o := pgbackrest.New(c.Archive.PGBackRest).With("stanza", stanza).WithoutCipher(readRepos(n, plainNote, stanza)).
 		With("pg1-path", filepath.Join(dir, "data")).With("pg1-port", port).With("pg1-user", config.SystemUser).
 		With("lock-path", filepath.Join(dir, "pgbackrest")).With("spool-path", filepath.Join(dir, "pgbackrest")).
 		With("archive-mode-check", "n") // it distrusts "always", since standbys would push too
@@ -71,6 +74,9 @@ func writeArchiveScript(c *config.Cluster, sc config.Store, n config.Node) error
 	if c.Archive.Name == "" {
 		return nil
 	}
+	if err := noteEarlierStanza(n); err != nil {
+		return err
+	}
 	return writeFile(filepath.Join(n.Dir, scriptFile), fmt.Sprintf(archiveScript, Archiver(c, sc, n).Shell()))
 }
 
@@ -96,8 +102,9 @@ func Connect(ctx context.Context, c *config.Cluster, n config.Node) (*pgx.Conn, 
 }
 
 // NoteStanza has a node archive to a stanza whose name begins with the usual one.
-func NoteStanza(c *config.Cluster, sc config.Store, n config.Node, stanza string) error {
-	return errors.Join(writeFile(filepath.Join(n.Dir, stanzaNote), strings.TrimPrefix(stanza, c.Archive.StanzaOf(sc))), writeArchiveScript(c, sc, n))
+func NoteStanza(c *config.Cluster, sc config.Store, n config.Node, stanza string, unencrypted []int) error {
+	return errors.Join(writeFile(filepath.Join(n.Dir, stanzaNote), strings.TrimPrefix(stanza, c.Archive.StanzaOf(sc))),
+		writeRepos(n, plainNote, stanza, unencrypted), writeArchiveScript(c, sc, n))
 }
 
 // NoteArchived lets a standby drop its log up to a segment.

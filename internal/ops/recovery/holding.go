@@ -22,6 +22,7 @@ var errLacks = errors.New("the archive lacks")
 // pgBackRest itself reports only the first and the last segment, whatever lies between them, and lists a backup whatever is left of it.
 type holding struct {
 	options   pgbackrest.Options
+	info      pgbackrest.Stanza // of every repository
 	repo      pgbackrest.Repo
 	stanza    string
 	place     string // the stanza and the repository, for messages
@@ -33,11 +34,11 @@ type holding struct {
 	missing   map[string]string // a file that each backup lacks, if any
 }
 
-// holdings takes a system identifier, and leaves out the repositories that cannot be read.
-func (r Repository) holdings(stanza string, info pgbackrest.Stanza, system uint64) (all []*holding) {
+// holdingsOf takes a system identifier, and leaves out the repositories that cannot be read.
+func holdingsOf(stanza string, info pgbackrest.Stanza, system uint64) (all []*holding) {
 	for _, repo := range info.Readable() {
 		h := &holding{
-			options: r.stanza(stanza).With("repo", fmt.Sprint(repo.Key)), repo: repo, stanza: stanza, place: "stanza " + stanza,
+			options: info.Options.With("repo", fmt.Sprint(repo.Key)), info: info, repo: repo, stanza: stanza, place: "stanza " + stanza,
 			backups: info.BackupsOf(system, repo.Key), folders: map[string]map[string][]string{}, spares: map[string]string{},
 			histories: map[uint32]wal.History{}, missing: map[string]string{},
 		}

@@ -37,7 +37,7 @@ func (k *keeper) inherit(ctx context.Context, history wal.History, holdings []*h
 	}
 	for _, file := range k.segments.Waiting() {
 		if start, other := wal.SegmentStart(file); other == nil && file == history.SegmentFile(start) && start+wal.SegmentSize <= history.Start().LSN {
-			if err := k.pushWhole(ctx, holdings, shelves, file); err != nil {
+			if err := k.pushWhole(ctx, holdings[0].info, shelves, file); err != nil {
 				return err
 			}
 		}
@@ -47,11 +47,11 @@ func (k *keeper) inherit(ctx context.Context, history wal.History, holdings []*h
 
 const duplicateError = 45 // pgBackRest's exit code
 
-func (k *keeper) pushWhole(ctx context.Context, holdings []*holding, shelves []shelf, file string) error {
+func (k *keeper) pushWhole(ctx context.Context, info pgbackrest.Stanza, shelves []shelf, file string) error {
 	content, _ := os.ReadFile(filepath.Join(string(k.segments.Dir), file)) // PostgreSQL removes one that no restore needs
 	for again := len(content) > 0; again; {
 		again = false
-		err := k.push(ctx, holdings, file, content)
+		err := k.pushSegment(ctx, info, file, content)
 		if exit, ok := errors.AsType[*exec.ExitError](err); ok && exit.ExitCode() == duplicateError {
 			return nil // the archiver will say so
 		} else if err != nil {

@@ -72,7 +72,7 @@ func (k *keeper) look(ctx context.Context, self *node.Report) (wal.History, []*h
 		return nil, nil, err
 	}
 	history, err := k.segments.History(uint32(self.Term))
-	return history, k.repo.holdings(stanza, info, system), errors.Join(err, postgres.NoteStanza(k.cluster, k.store, k.node, stanza))
+	return history, holdingsOf(stanza, info, system), errors.Join(err, postgres.NoteStanza(k.cluster, k.store, k.node, stanza, info.Unencrypted))
 }
 
 // follow lets go of the log up to the first segment that a restore could need, and that a repository lacks.
@@ -129,7 +129,7 @@ func (k *keeper) lead(ctx context.Context, self *node.Report) error {
 		}
 	}
 	trouble = errors.Join(err, trouble)
-	return errors.Join(trouble, waits, k.noteTrouble(ctx, trouble))
+	return errors.Join(trouble, waits, k.noteTrouble(ctx, errors.Join(trouble, unencrypted(holdings))))
 }
 
 // prepare is look, once every repository has the stanza and the archiver may push.
@@ -201,7 +201,7 @@ func (k *keeper) fill(ctx context.Context, held *holding, history wal.History, f
 				return fmt.Errorf("%w, and no node gives it: %w", err, failed)
 			}
 			slog.Info("filling a gap in the archive", "segment", file)
-			err = k.push(ctx, []*holding{held}, file, content)
+			err = k.pushSegment(ctx, held.info, file, content)
 		}
 		if err != nil {
 			return err
@@ -220,7 +220,7 @@ func (k *keeper) fillHistory(ctx context.Context, held *holding, history wal.His
 	if err != nil { // the first timeline has none
 		return nil
 	}
-	return k.repo.push(ctx, held.stanza, file, content)
+	return push(ctx, held.info, file, content)
 }
 
 // fetch asks the node first that answered last.

@@ -26,6 +26,9 @@ func (k *keeper) createStanza(ctx context.Context, holdings []*holding) error {
 	if err := k.note(ctx, `SELECT repositories FROM cleave.backups WHERE stanza = $1`, []any{k.cluster.Archive.StanzaOf(k.store)}, &had); err != nil {
 		return err
 	}
+	if len(had) == 0 {
+		had = postgres.Founded(k.node, holdings[0].stanza)
+	}
 	for _, held := range holdings {
 		if held.unknown() && slices.Contains(had, held.repo.Key) {
 			return fmt.Errorf("%s is gone; mount its repository, or if that is meant to be a new one, run `cleave pgbackrest %s -- stanza-create`", held.place, k.node.Name)
@@ -38,12 +41,26 @@ func (k *keeper) createStanza(ctx context.Context, holdings []*holding) error {
 	return options.Do(ctx, "stanza-create")
 }
 
+// noteRepositories tells the store, for the next primary, and the node, for as long as the store has no table to keep it in.
 func (k *keeper) noteRepositories(ctx context.Context, holdings []*holding) error {
 	var keys []int
 	for _, held := range holdings {
 		keys = append(keys, held.repo.Key)
 	}
+	if err := postgres.NoteFounded(k.node, holdings[0].stanza, keys); err != nil {
+		return err
+	}
 	return k.note(ctx, `UPDATE cleave.backups SET stanza = $1, repositories = $2 WHERE stanza <> $1 OR repositories <> $2`, []any{k.cluster.Archive.StanzaOf(k.store), keys})
+}
+
+// unencrypted is for `cleave status` alone, since nothing has failed.
+func unencrypted(holdings []*holding) (err error) {
+	for _, held := range holdings {
+		if slices.Contains(held.info.Unencrypted, held.repo.Key) {
+			err = errors.Join(err, fmt.Errorf("%s is not encrypted, since it was begun without the cipher in conf.d; give archive.name a new value to begin an archive that is", held.place))
+		}
+	}
+	return err
 }
 
 // noteTrouble leaves it for `cleave status`.

@@ -128,7 +128,7 @@ func (t *Taker) placeOf(ctx context.Context, s *store.Store) (Place, error) {
 	if at.Stanza = stanza; err != nil {
 		return at, err
 	}
-	return at, at.inEach(t.repo.holdings(stanza, info, at.System), func(held *holding) error {
+	return at, at.inEach(holdingsOf(stanza, info, at.System), func(held *holding) error {
 		if len(held.backups) > 0 {
 			return nil
 		}
@@ -271,7 +271,7 @@ func (t *Taker) archived(ctx context.Context, at Place) error {
 	if err != nil {
 		return err
 	}
-	return at.inEach(t.repo.holdings(at.Stanza, info, at.System), func(held *holding) error {
+	return at.inEach(holdingsOf(at.Stanza, info, at.System), func(held *holding) error {
 		_, err := held.checksum(ctx, at.Segment) // which comes last, and is quickly seen
 		if err == nil {
 			_, err = held.sourceFor(ctx, at)

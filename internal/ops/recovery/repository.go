@@ -36,9 +36,15 @@ type Point struct {
 
 	Spoiled string `json:"-"` // why it can no longer be restored
 
-	files   [][]string // what repo-get takes for it, in each repository
-	roll    string     // a hash of its stanzas, from the file's name; none before store format 9
-	sources []source   // for each store
+	files   []pointFile // one in each repository
+	roll    string      // a hash of its stanzas, from the file's name; none before store format 9
+	sources []source    // for each store
+}
+
+// A pointFile has what repo-get takes for a point.
+type pointFile struct {
+	stanza string // which may have a passphrase of its own; none in store format 6
+	args   []string
 }
 
 // Place is where a point is in one store's log.
@@ -126,8 +132,8 @@ func (r Repository) filesIn(ctx context.Context, repo string) (points []Point, _
 		_, name, _ := strings.Cut(strings.TrimSuffix(path.Base(file), r.ending()), ".")
 		name, roll, _ := strings.Cut(name, "_")
 		if at, err := time.Parse(nameLayout, name); err == nil {
-			stanza, _, _ := strings.Cut(file, "/") // which may have a passphrase of its own
-			points = append(points, Point{Name: name, Time: at, roll: roll, files: [][]string{{repo, "--stanza=" + stanza, path.Join("archive", file)}}})
+			stanza, _, _ := strings.Cut(file, "/")
+			points = append(points, Point{Name: name, Time: at, roll: roll, files: []pointFile{{stanza, []string{repo, path.Join("archive", file)}}}})
 		}
 	}
 	folder := path.Join("cleave", r.name) // where store format 6 kept them
@@ -136,7 +142,7 @@ func (r Repository) filesIn(ctx context.Context, repo string) (points []Point, _
 	}
 	for name := range strings.FieldsSeq(string(out)) {
 		if at, err := time.Parse(nameLayout, name); err == nil {
-			points = append(points, Point{Name: name, Time: at, files: [][]string{{repo, "--raw", path.Join(folder, name)}}})
+			points = append(points, Point{Name: name, Time: at, files: []pointFile{{"", []string{repo, "--raw", path.Join(folder, name)}}}})
 		}
 	}
 	return points, err
@@ -179,10 +185,15 @@ func (r Repository) put(ctx context.Context, p Point) error {
 	for _, at := range p.Stores {
 		fmt.Fprintln(roll, at.Stanza, at.System)
 	}
-	return r.push(ctx, p.Stores[0].Stanza, fmt.Sprintf("%s.%s_%08x%s", p.Stores[0].Segment, p.Name, roll.Sum32(), r.ending()), text)
+	info, err := r.infoOfAll(ctx, p.Stores[0].Stanza)
+	if err != nil {
+		return err
+	}
+	return push(ctx, info, fmt.Sprintf("%s.%s_%08x%s", p.Stores[0].Segment, p.Name, roll.Sum32(), r.ending()), text)
 }
 
-func (r Repository) push(ctx context.Context, stanza, name string, content []byte) error {
+// push writes a file to every repository.
+func push(ctx context.Context, to pgbackrest.Stanza, name string, content []byte) error {
 	dir, err := os.MkdirTemp("", "cleave-archive-")
 	if err != nil {
 		return err
@@ -190,7 +201,7 @@ func (r Repository) push(ctx context.Context, stanza, name string, content []byt
 	defer os.RemoveAll(dir)
 	file := filepath.Join(dir, name)
 	if err = errors.Join(os.WriteFile(file, content, 0o600), pgbin.Own(dir), pgbin.Own(file)); err == nil {
-		_, err = r.stanza(stanza).Run(ctx, "archive-push", "--no-archive-async", "--reset-archive-push-queue-max", "--reset-pg1-host", file)
+		_, err = to.Options.Run(ctx, "archive-push", "--no-archive-async", "--reset-archive-push-queue-max", "--reset-pg1-host", file)
 	}
 	return err
 }

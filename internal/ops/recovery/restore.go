@@ -125,7 +125,7 @@ func (r *Restorer) fill(ctx context.Context, sc config.Store, at Place, from sou
 		return err
 	}
 	defer server.Close()
-	options := r.repo.stanza(at.Stanza)
+	options := from.held.info.Options
 	if from.badPages {
 		options = options.With("checksum-page-error", "n") // or it stops there, from 2.60
 	}

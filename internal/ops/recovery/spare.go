@@ -12,6 +12,8 @@ import (
 	"log/slog"
 	"regexp"
 	"slices"
+
+	"cleave/internal/pg/pgbackrest"
 )
 
 // An old primary's push can hold the very file that its successor has written, and write to it at any later time. With a cipher that
@@ -19,21 +21,20 @@ import (
 // only this term writes. It expires with the segment, and a restore prefers it.
 var spareFile = regexp.MustCompile(`^([0-9A-F]{24})\.([0-9a-f]{40})\.\d+\.spare$`)
 
-// push archives a segment that another primary may be pushing too.
-func (k *keeper) push(ctx context.Context, holdings []*holding, file string, content []byte) error {
-	stanza := holdings[0].stanza
-	if uint64(timelineOf(file)) < k.term && slices.ContainsFunc(holdings, func(h *holding) bool { return h.repo.Cipher != "none" }) {
+// pushSegment archives one that another primary may be pushing too.
+func (k *keeper) pushSegment(ctx context.Context, to pgbackrest.Stanza, file string, content []byte) error {
+	if uint64(timelineOf(file)) < k.term && slices.ContainsFunc(to.Repos, pgbackrest.Repo.Encrypted) {
 		var packed bytes.Buffer
 		w := gzip.NewWriter(&packed)
 		_, err := w.Write(content)
 		if err = errors.Join(err, w.Close()); err == nil {
-			err = k.repo.push(ctx, stanza, fmt.Sprintf("%s.%x.%d.spare", file, sha1.Sum(content), k.term), packed.Bytes())
+			err = push(ctx, to, fmt.Sprintf("%s.%x.%d.spare", file, sha1.Sum(content), k.term), packed.Bytes())
 		}
 		if err != nil {
 			return err
 		}
 	}
-	return k.repo.push(ctx, stanza, file, content)
+	return push(ctx, to, file, content)
 }
 
 // readSpares gives those in the folders that have been listed, unless the repository has another version of their segment.

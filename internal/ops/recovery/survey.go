@@ -48,7 +48,7 @@ func (s *survey) read(ctx context.Context, p *Point) error {
 // load takes the first copy of a point's file that is whole.
 func (s *survey) load(ctx context.Context, p *Point) (whole bool, failure error) {
 	for _, file := range p.files {
-		text, err := s.repo.options.Run(ctx, append([]string{"repo-get"}, file...)...)
+		text, err := s.get(ctx, file)
 		if err == nil && json.Unmarshal(text, p) == nil {
 			return true, nil
 		} else if !pgbackrest.Garbled(err) {
@@ -58,21 +58,38 @@ func (s *survey) load(ctx context.Context, p *Point) (whole bool, failure error)
 	return false, failure
 }
 
+func (s *survey) get(ctx context.Context, file pointFile) ([]byte, error) {
+	options := s.repo.options
+	if file.stanza != "" {
+		// If the stanza cannot be read, neither can the file, whose error says whether that is for its passphrase.
+		info, _ := s.info(ctx, file.stanza)
+		options = s.repo.stanza(file.stanza).WithoutCipher(info.Unencrypted)
+	}
+	return options.Run(ctx, append([]string{"repo-get"}, file.args...)...)
+}
+
+func (s *survey) info(ctx context.Context, stanza string) (info pgbackrest.Stanza, err error) {
+	info, known := s.stanzas[stanza]
+	if !known {
+		if info, err = s.repo.stanza(stanza).Info(ctx); err == nil {
+			s.stanzas[stanza] = info
+		}
+	}
+	return info, err
+}
+
 // sourceFor takes the first repository that will do, and one whose backup has no bad pages if it can.
 func (s *survey) sourceFor(ctx context.Context, at Place, taken time.Time) (found source, err error) {
-	info, known := s.stanzas[at.Stanza]
-	if !known {
-		if info, err = s.repo.stanza(at.Stanza).Info(ctx); err != nil {
-			return found, err
-		}
-		s.stanzas[at.Stanza] = info
+	info, err := s.info(ctx, at.Stanza)
+	if err != nil {
+		return found, err
 	}
 	if at.System == 0 {
 		at.complete(info, taken)
 	}
 	key := fmt.Sprint(at.Stanza, " ", at.System)
 	if s.holdings[key] == nil {
-		s.holdings[key] = s.repo.holdings(at.Stanza, info, at.System)
+		s.holdings[key] = holdingsOf(at.Stanza, info, at.System)
 	}
 	for _, held := range s.holdings[key] {
 		switch from, failed := held.sourceFor(ctx, at); {

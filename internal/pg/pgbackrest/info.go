@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"strings"
 )
 
 // Stanza is what the repositories have under one name.
@@ -18,6 +19,9 @@ type Stanza struct {
 	} `json:"db"` // the last is the one whose log it takes
 	Backups  []Backup  `json:"backup"` // oldest first
 	Archives []Archive `json:"archive"`
+
+	Unencrypted []int   `json:"-"` // the repositories where it has no cipher, although conf.d sets one
+	Options     Options `json:"-"` // that open it
 }
 
 // Repo is one of the repositories that the configuration names.
@@ -31,6 +35,13 @@ type Repo struct {
 }
 
 func (r Repo) unreadable() bool { return r.Status.Code == 99 }
+
+// Encrypted says whether the options have a cipher for it.
+func (r Repo) Encrypted() bool { return r.Cipher != "none" }
+
+func (r Repo) undeciphered() bool {
+	return r.unreadable() && strings.Contains(r.Status.Message, "CryptoError")
+}
 
 // Database is one of those that a stanza has stood for, in one repository.
 type Database struct {
@@ -64,12 +75,37 @@ type Backup struct {
 }
 
 // Info describes the stanza of the options, if any repository can be read. One that does not exist is empty.
+// Before store format 11 conf.d was not read, so a stanza may lack the cipher that it sets. pgBackRest cannot add one, so such a stanza goes on without.
 func (o Options) Info(ctx context.Context) (Stanza, error) {
+	s, err := o.info(ctx)
+	if !slices.ContainsFunc(s.Repos, Repo.undeciphered) {
+		return s, err
+	}
+	var unencrypted []int
+	byFile, _ := o.without("config-path").info(ctx)
+	for _, repo := range s.Repos {
+		if repo.undeciphered() && byFile.isPlainIn(repo.Key) {
+			unencrypted = append(unencrypted, repo.Key)
+		}
+	}
+	if len(unencrypted) > 0 {
+		s, err = o.WithoutCipher(unencrypted).info(ctx)
+		s.Unencrypted = unencrypted
+	}
+	return s, err
+}
+
+func (s Stanza) isPlainIn(key int) bool {
+	return slices.ContainsFunc(s.Readable(), func(r Repo) bool { return r.Key == key && !r.Encrypted() }) &&
+		slices.ContainsFunc(s.Archives, func(a Archive) bool { return a.Database.Repo == key })
+}
+
+func (o Options) info(ctx context.Context) (Stanza, error) {
 	out, err := o.Run(ctx, "info", "--output=json")
 	if err != nil {
 		return Stanza{}, err
 	}
-	var stanzas [1]Stanza
+	stanzas := [1]Stanza{{Options: o}}
 	if err = json.Unmarshal(out, &stanzas); err == nil && len(stanzas[0].Readable()) == 0 {
 		err = cmp.Or(stanzas[0].Unreadable(), errors.New("pgbackrest names no repository"))
 	}

@@ -31,7 +31,23 @@ func New(config string) Options {
 
 // With adds an option, which outranks the file's.
 func (o Options) With(name, value string) Options {
-	return append(slices.Clip(o), "PGBACKREST_"+strings.ToUpper(strings.ReplaceAll(name, "-", "_"))+"="+value)
+	return append(slices.Clip(o), assignment(name)+value)
+}
+
+func assignment(name string) string {
+	return "PGBACKREST_" + strings.ToUpper(strings.ReplaceAll(name, "-", "_")) + "="
+}
+
+func (o Options) without(name string) Options {
+	return slices.DeleteFunc(slices.Clone(o), func(variable string) bool { return strings.HasPrefix(variable, assignment(name)) })
+}
+
+// WithoutCipher takes the repositories of Stanza.Unencrypted.
+func (o Options) WithoutCipher(repos []int) Options {
+	for _, key := range repos {
+		o = o.With(fmt.Sprintf("repo%d-cipher-type", key), "none")
+	}
+	return o
 }
 
 // Command prepares a run that ends with the caller.

@@ -1,5 +1,4 @@
 #!/usr/bin/python3
-# Expected to fail.
 """A machine is upgraded from the release of store format 10, and comes back with its repository not mounted. No stanza may be made under the mount point, since the
 points there would be gone once it is mounted. Then points must go on."""
 import os

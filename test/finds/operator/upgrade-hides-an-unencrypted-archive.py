@@ -1,5 +1,4 @@
 #!/usr/bin/python3
-# Expected to fail.
 """The release of store format 10 ignored a cipher in conf.d, and wrote its archive without. Today's program must go on with that archive, say that it is not encrypted,
 and restore that release's point and its own. The restored cluster's new archive must be encrypted."""
 import os
