@@ -22,16 +22,81 @@ BEGIN
     RETURN head;
 END $$;
 
+-- Says whether each query in a text without subqueries keeps only its own process's rows of the views or functions that `looks` matches.
+-- A condition counts only as a whole operand of AND, in its WHERE or its joins.
+CREATE FUNCTION cleave.keeps_to_itself(query text, looks text) RETURNS boolean LANGUAGE plpgsql IMMUTABLE STRICT SET search_path = pg_catalog, pg_temp AS $$
+DECLARE
+    clauses text := regexp_replace(substring(query FROM '(' || looks || '.*)'), ' (group|order|having|window|limit|offset|fetch|for|into|returning|when|on conflict) .*', ' ');
+    breaks  text := ' (?:;|union|intersect|except|sql (?:statement|expression)) '; -- the last is the next frame of a call stack
+    names   text[] := '{}';
+    own     text[] := '{pg_backend_pid}';
+    parts   text[];
+BEGIN
+    IF clauses IS NULL THEN
+        RETURN true;
+    ELSIF query ~ breaks THEN
+        RETURN (SELECT bool_and(cleave.keeps_to_itself(' ' || btrim(part) || ' ', looks)) FROM regexp_split_to_table(query, breaks) part);
+    ELSIF clauses ~ ' or ' THEN
+        RETURN false;
+    ELSIF clauses ~ ' (left|right|full) (outer )?join ' THEN -- which keeps the rows that fail its condition
+        clauses := replace(split_part(clauses, ' where ', 1), 'pg_backend_pid', '?') || ' where ' || split_part(clauses, ' where ', 2);
+    END IF;
+    FOR parts IN SELECT regexp_matches(clauses, '(' || looks || ')(?: as)?(?: (?!(?:where|on|using|join|inner|left|right|full|cross|natural) )(\w+))?', 'g') LOOP
+        names := names || coalesce(parts[2], parts[1]);
+    END LOOP;
+    FOR pass IN 1..cardinality(names) LOOP
+        FOR parts IN SELECT regexp_matches(clauses, ' (?:(?:where|and|on) (\w+\.pid|pid|pg_backend_pid) = (\w+\.pid|pid|pg_backend_pid)|using pid)'
+            '(?= (?:(?:and|where|join|inner|left|right|full|cross|natural|,) |$))', 'g')
+        LOOP
+            parts := CASE WHEN parts[1] IS NULL OR 'pid' = ANY (parts) THEN names || array_remove(parts, 'pid') -- only one has the column, unless they are joined by it
+                ELSE ARRAY[split_part(parts[1], '.', 1), split_part(parts[2], '.', 1)] END;
+            own := CASE WHEN parts && own THEN own || array_remove(parts, NULL) ELSE own END;
+        END LOOP;
+    END LOOP;
+    RETURN names <@ own;
+END $$;
+
 -- Says whether each of a statement's looks at sessions or locks is tied to its own process, which it would find in any store. Its advisory locks are
 -- all in the first. One that names no such view or function has reached them through a view of the application's.
-CREATE FUNCTION cleave.asks_only_of_itself(statement text) RETURNS boolean LANGUAGE sql IMMUTABLE STRICT
-RETURN (SELECT regexp_count(words, looks) BETWEEN 1 AND regexp_count(words, own) + regexp_count(words, '\m(\w+\.pid = \w+\.pid|using pid)\M')
-        AND words ~ (CASE WHEN words ~ '\m(left|right|full) (outer )?join\M' THEN '(?=\mwhere\M(?!.*\mjoin\M)).*' ELSE '' END || own)
-        AND words !~ (looks || '.*\m(or|union)\M') AND words !~ '\m(objid|classid|advisory)\M'
-    FROM regexp_replace(regexp_replace(lower(statement), '"|\mpg_catalog"?\s*\.|/\*.*?\*/', '', 'g'), '\s*=\s*', ' = ', 'g') spaced,
-        regexp_replace(spaced, '[\s()]+', ' ', 'g') words,
-        (VALUES ('\mpg_(locks|lock_status|stat_(activity|ssl|gssapi|get_activity|get_backend_\w+)|\w*blocking_pids|(cancel|terminate)_backend)\M(?!\.)',
-            '\m((where|and|on) ((\w+\.)?pid = pg_backend_pid|pg_backend_pid = (\w+\.)?pid)|pg_\w+ pg_backend_pid)\M')) patterns (looks, own));
+--
+-- Parentheses are dropped where they only group operands of AND, or joins. What is in any others is judged by itself, and ties nothing outside them.
+CREATE FUNCTION cleave.asks_only_of_itself(statement text) RETURNS boolean LANGUAGE plpgsql IMMUTABLE STRICT SET search_path = pg_catalog, pg_temp AS $$
+DECLARE
+    looks  text := '\mpg_(?:locks|lock_status|stat_(?:activity|ssl|gssapi|get_activity|get_backend_\w+)|\w*blocking_pids|(?:cancel|terminate)_backend)\M(?!\.)';
+    words  text := regexp_replace(lower(statement), $re$\me'([^'\\]|\\.|'')*'|'[^']*'|--[^\n]*|/\*([^*]|\*+[^*/])*\*+/|\mpg_catalog"?\s*\.$re$, ' ', 'g');
+    around text[] := '{}'; -- what precedes each open parenthesis
+    inside text := '';
+    before text;
+    piece  text;
+BEGIN
+    IF words !~ looks OR words ~ '\mpg_lock' AND statement ~* '\m(objid|classid|advisory)\M' THEN
+        RETURN false;
+    END IF;
+    words := replace(regexp_replace(regexp_replace(words, '(?<![".])\mcase\M', '(case', 'g'), '(?<![".])\mend\M', ')', 'g'), '"', '');
+    words := regexp_replace(regexp_replace(words, '[(),;]|[<>!=]+', ' \& ', 'g') || ' ', '\s+', ' ', 'g');
+    words := regexp_replace(replace(words, 'pg_backend_pid ( )', 'pg_backend_pid'), looks || ' \( pg_backend_pid \)', 'itself', 'g');
+    FOREACH piece IN ARRAY regexp_split_to_array(words, '(?=[()])') LOOP
+        IF piece ^@ '(' THEN
+            around := inside || around;
+            inside := substr(piece, 2);
+        ELSIF piece ^@ ')' AND around <> '{}' THEN
+            before := around[1];
+            around := around[2:];
+            IF inside ~ '^ [\w.]+ $' OR inside !~ ' (select|table|insert|update|delete|merge|case|or) ' AND before ~ '(^| (where|and|on|join|(?<!distinct )from)) $'
+                AND piece ~ '^\) ((and|where|on|using|join|inner|left|right|full|cross|natural|group|order|limit|for|into|returning|union|sql|;) |$)'
+            THEN
+                inside := rtrim(before) || rtrim(inside) || substr(piece, 2);
+            ELSIF cleave.keeps_to_itself(inside, looks) THEN
+                inside := before || '?' || substr(piece, 2);
+            ELSE
+                RETURN false;
+            END IF;
+        ELSE
+            inside := inside || piece;
+        END IF;
+    END LOOP;
+    RETURN around = '{}' AND cleave.keeps_to_itself(inside, looks);
+END $$;
 
 CREATE FUNCTION cleave.admit_sessions(stack text) RETURNS bigint LANGUAGE plpgsql STABLE SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
 BEGIN
