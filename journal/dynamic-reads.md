@@ -15,6 +15,8 @@ The helper returns at once on a direct connection, and for cleave's own code. A 
 `cleave.is_router()`, which is planned on each call, took 290-454 µs with it and 292-373 µs without (three alternate runs, first decile of 600 calls, on a busy machine).
 
 The store still judges a text, but by a list of what is allowed: each look at the views must be tied to `pid = pg_backend_pid()`. A new spelling is refused.
+At first it dropped all parentheses and counted ties against looks. That took `NOT (... AND pid = pg_backend_pid())` for a tie, and refused an audit trigger for any `OR` after the view's name.
+Now each subquery is judged by itself, a tie must be a whole operand of `AND`, and ties are followed by the views' names. A subquery that is tied only to an outer query's row is refused.
 The router does the same with the parse tree of code that it sees, which lets `cleave check` warn. It keeps one excuse, which an earlier test demands:
 code that calls `pg_backend_pid()` may read `state` and `datname` of all sessions, and gets its own store's.
 
@@ -27,7 +29,9 @@ A statement that has also run DDL is still excused: a job that adds a partition 
 
 It opens no table and plans nothing, so no guard can see it. Counting locks around all dynamic SQL was tried first. A read of `pg_locks` took 1.0-1.3 ms, and two would double the cost of a trigger that fills in a template.
 So locks are counted when the text is out of sight, or some function has a `LOCK`. Modes below `SHARE UPDATE EXCLUSIVE` count only beside the word, because `LIKE` and other looks at a definition take them too.
-A procedure that commits drops its locks before they are counted.
+A procedure that commits drops its locks before they are counted. To refuse it for the word would also refuse one that locks its own store's table.
+`CREATE INDEX IF NOT EXISTS` can take a `SHARE` lock and leave no record of DDL, so that mode too counts only beside the word, once the transaction has run that command.
+Counting is dearer than it seemed: on a busy machine, a call that fills in a template took 19-27 ms with it and 14-18 ms before.
 
 ## The columns of pg_class
 

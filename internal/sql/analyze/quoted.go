@@ -18,6 +18,7 @@ var (
 
 	quotedStatement = regexp.MustCompile(`(?i)(?:^|['$;])\s*(?:explain\b[^;']*?|create\b[^;']*?\bas\s+)?\b(?:execute|deallocate(?:\s+prepare)?|prepare)\s+` +
 		`(?:all\b|("[^"]+"|\w*))|pg_prepared_statements`)
+	quotedDefinition  = regexp.MustCompile(`(?i)^('|\$\w*\$|)\s*(grant|revoke|comment|drop|create\s+(or\s+replace\s+)?(view|function|procedure))\s`)
 	quotedCursor      = regexp.MustCompile(`(?i)['$;]\s*(fetch|move|close)\s|\bcurrent\s+of\b`)
 	quotedLargeObject = regexp.MustCompile(`(?i)\bpg_(largeobject|logical_emit_message)`)
 	quotedInspector   = regexp.MustCompile(`(?i)\b(` + strings.Join(inspectors, "|") + `)\b`)
@@ -32,6 +33,9 @@ func QuotesRowLock(text string) bool { return quotedRowLock.MatchString(text) }
 
 // QuotedFact returns the State.HiddenFact that such a text speaks of. A store refuses the others by itself, since a function gives them.
 func QuotedFact(text string) (fact string) {
+	if onlyDefines(text) {
+		return ""
+	}
 	for _, word := range words.FindAllString(strings.ToLower(text), -1) {
 		if slices.Contains(ClassStatistics, word) || IsStatisticsView(word) {
 			return word
@@ -40,6 +44,23 @@ func QuotedFact(text string) (fact string) {
 		}
 	}
 	return fact
+}
+
+// onlyDefines says whether a text, which may have its quotes, is one statement that runs none of the queries in it.
+func onlyDefines(text string) bool {
+	m := quotedDefinition.FindStringSubmatch(text)
+	if m == nil {
+		return false
+	}
+	if text = strings.TrimSuffix(text[len(m[1]):], m[1]); m[1] == "'" {
+		text = strings.ReplaceAll(text, "''", "'")
+	}
+	for t := next(text, 0); t.kind != endToken; t = next(text, t.end) {
+		if t.kind == badToken || text[t.start:t.end] == ";" && next(text, t.end).kind != endToken {
+			return false
+		}
+	}
+	return true
 }
 
 // QuotesNotify does the same for NOTIFY.

@@ -1,5 +1,4 @@
 #!/usr/bin/python3
-# Expected to fail.
 """Migrations in DO blocks were refused, though they use no other store's rows. One repeats a CREATE INDEX IF NOT EXISTS of a moved table,
 and others define or grant something that names statistics, without reading any. What does lock the table, or read those, must still be refused."""
 from pair import REFUSED, pair
