@@ -5,7 +5,7 @@
 -- So those built-in functions get a helper in that place. It takes the planner's request as a bigint, and 0 says that it has no advice.
 
 -- Returns the statement that is being planned, if it is the application's and dynamic SQL has led to it.
-CREATE FUNCTION cleave.dynamic_statement(stack text) RETURNS text LANGUAGE plpgsql STABLE SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
+CREATE FUNCTION cleave.dynamic_statement(stack text) RETURNS text LANGUAGE plpgsql STABLE SET search_path = pg_catalog, pg_temp AS $$
 DECLARE
     head   text := (regexp_split_to_array(stack, '(^|\n)(PL/pgSQL|SQL) function '))[1];
     caller text := substring(substr(stack, length(head) + 1) FROM '^\n?([^\n]*)');
