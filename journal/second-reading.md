@@ -159,3 +159,24 @@ The lost cases became expected failures, and the open claims are among the known
 It accepted cores of their own for the test of evictions, and the other changes of set-up, with two doubts that stand. `teams/ddl-with-event-triggers-off-…` now hides its DDL from the new guard, so no case waits for a survey.
 And `waiter-that-gives-way-…` no longer runs on saturated cores, where its flip can give up.
 A third rejected a form of `TestDrawsAreReplicated…` that took any early refusal. The test now has the form that it asked for.
+
+## From 6b39bc26 to 203af146
+
+A model that wrote none of these changes read them, and tried those to feeds, `COPY`, locking reads and notifications on running clusters.
+
+| Changed test | Verdict |
+| --- | --- |
+| The generated and differential tests, which turn shortcuts off | **Weakened, and restored.** Two seeds in three no longer ran as users do, nor did three that had been picked for their keys. Those runs are now additional. |
+| The two on `moddatetime`'s rounding | Accepted. The fix is a refusal, and they also demand the correct uses. |
+| Two direct readers that now pass the login trigger by a setting | As strict. They are still not taken for routed. |
+| `TestWhatMakesATableHot` | Accepted. Counting has moved to `contention`, which has its own test. |
+| All others | As strict, or stricter. |
+
+| Claim | Verdict |
+| --- | --- |
+| [Opposite orders](order-of-commits.md), in a block's writes and in volatile functions | Accepted. The designs that were built fail correct transactions, stop other stores, or leave the bug. |
+| The same in a write that is a whole transaction, and in a lock on a list of keys | **Only a cost is shown.** Such a write holds no row that a gated commit could wait for, and the list is spared for speed. |
+| The order of notifications | Accepted. One queue cannot take a moved table's triggers. |
+| A quiet direct commit | Accepted, because one PostgreSQL does the same and nothing was acknowledged. To hold every read would close it, and only its cost speaks against that. |
+| Half a commit, past the routers | Accepted. Each fix deadlocks writers or fails correct reads. |
+| A slot that is read by SQL | **Open.** To refuse a `failover` slot when it is made would also refuse one that is then streamed through a router, and kept. A support function in PL/pgSQL cannot tell which slot a read names. A domain with a check, as the type of the slot functions' first argument, could; that was not tried. |
