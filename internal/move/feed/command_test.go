@@ -15,6 +15,7 @@ func TestParseCommand(t *testing.T) {
 		start + `("publication_names" 'a', "messages" 'true', binary)`:                            {"a"},
 		start + `(PUBLICATION_NAMES'Big, "Big","a,b","it''s","q""q"');`:                           {"big", "Big", "a,b", "it's", `q"q`},
 		start + `(origin ', publication_names ''b'',', publication_names 'É')`:                    {"É"},
+		start + `(publication_names 'a"b,C"')`:                                                    {`a"b`, `c"`},
 		start + "(publication_names '" + long + "')":                                              {long[:63]},
 		"\n START_REPLICATION SLOT publication_names LOGICAL 0/0 (publication_names 'a') ; ":      {"a"},
 		start + "(publication_names 'a', proto_vers":                                              {"a"},

@@ -17,7 +17,7 @@ func splitNames(s string, separator byte) []string {
 		case quoted && strings.HasPrefix(s[i:], `""`):
 			name = append(name, c)
 			i++
-		case c == '"':
+		case c == '"' && (quoted || name == nil || separator == '.'): // in a list, one within a name is a part of it
 			quoted = !quoted
 		case quoted:
 			name = append(name, c)

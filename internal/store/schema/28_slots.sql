@@ -100,7 +100,8 @@ BEGIN
     IF current_setting('server_version_num')::int >= 170000 AND current_setting('wal_level') = 'logical'
         AND NOT EXISTS (SELECT FROM pg_event_trigger WHERE evtname = 'cleave_readers')
     THEN
-        PERFORM cleave.run_own_ddl('CREATE EVENT TRIGGER cleave_readers ON login EXECUTE FUNCTION cleave.refuse_direct_reader()');
+        PERFORM cleave.run_own_ddl('CREATE EVENT TRIGGER cleave_readers ON login EXECUTE FUNCTION cleave.refuse_direct_reader();
+            ALTER EVENT TRIGGER cleave_readers ENABLE ALWAYS');
     END IF;
 END $$;
 

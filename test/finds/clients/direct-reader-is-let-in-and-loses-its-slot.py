@@ -23,6 +23,7 @@ with logical("shared") as c:
     reader.pgconn.send_query(b"START_REPLICATION SLOT search LOGICAL 0/0")
     assert until(lambda: answer(connect(c.primary("shared")["dsn"]), "SELECT routed IS NOT NULL FROM cleave.slots WHERE name = 'search'") == [(True,)])
     refused = [refusal(c.primary("shared")["dsn"], replication="database")]
+    refused.append(refusal(c.primary("shared")["dsn"], replication="database", options="-c session_replication_role=replica"))
     c("switchover", "shared")
     refused.append(refusal(c.primary("shared")["dsn"], replication="database"))
     others = [refusal(c.primary("shared")["dsn"]), refusal(router), refusal(router, replication="database")]
