@@ -160,7 +160,7 @@ It accepted cores of their own for the test of evictions, and the other changes 
 And `waiter-that-gives-way-…` no longer runs on saturated cores, where its flip can give up.
 A third rejected a form of `TestDrawsAreReplicated…` that took any early refusal. The test now has the form that it asked for.
 
-## From 6b39bc26 to 203af146
+## From 6b39bc26 to f8a6dde6
 
 A model that wrote none of these changes read them, and tried those to feeds, `COPY`, locking reads and notifications on running clusters.
 
@@ -170,6 +170,8 @@ A model that wrote none of these changes read them, and tried those to feeds, `C
 | The two on `moddatetime`'s rounding | Accepted. The fix is a refusal, and they also demand the correct uses. |
 | Two direct readers that now pass the login trigger by a setting | As strict. They are still not taken for routed. |
 | `TestWhatMakesATableHot` | Accepted. Counting has moved to `contention`, which has its own test. |
+| `migrations-keep-a-backlog-from-draining` | Stricter on its cause, which it now forces. But **no test bounds the time** that a large backlog takes beside migrations. |
+| `guards-lose-a-table-that-changes-groups`, which forces its flip | Accepted. `check` now sees its dynamic SQL, and its checks are the same. |
 | All others | As strict, or stricter. |
 
 | Claim | Verdict |
