@@ -11,8 +11,9 @@ CREATE INDEX traffic_hot ON cleave.traffic (id) WHERE pattern ? 'hot';
 
 -- This backend's recent uses of the application's relations. A router compares them around a statement with dynamic SQL. Queried says that
 -- the transaction has read one other than for a foreign key, which takes another lock. What DDL has locked is left out, since routers repeat that.
+-- The client may have no right to read the catalog.
 CREATE FUNCTION cleave.used_relations() RETURNS TABLE (name text, reads bigint, writes bigint, queried boolean)
-LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp SET jit = off AS $$
+LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp SET jit = off AS $$
 BEGIN
     RETURN QUERY
     WITH counts AS (
