@@ -65,3 +65,19 @@ They share their ending. `conclude` in `exec/run.go` decides for all three, and 
 
 A switch for the whole router would have needed a cluster for each seed, and the generated checkouts share one. So a session names its switches when it logs in, and only a router that a test has started takes them.
 Independent draws would leave a quarter of the shortcuts on in both of the two seeds that CI can spare. So the second seed's set is the complement of the first's.
+
+## What it cost
+
+Three runs each, in turn with 6b39bc26, on 32 cores. They include the day's bug fixes and [the new pipelines](pipelines.md), which were not timed apart.
+
+| | 6b39bc26 | Now |
+| --- | --- | --- |
+| A point read, over one store's rate | 0.79, 0.80, 0.82 | 0.82, 0.83, 0.84 |
+| A lone update | 0.84, 0.84, 0.85 | 0.86, 0.85, 0.85 |
+| The same, while reversible | 0.73, 0.58, 0.63 | 0.69, 0.71, 0.70 |
+| A transfer between stores | 0.21, 0.20, 0.19 | 0.19, 0.19, 0.19 |
+| A sale day at 1,500: p99, ms | 225, 120, 353 | 335, 125, 178 |
+| Its CPU, s | 1,264, 1,241, 1,213 | 1,211, 1,255, 1,264 |
+
+Half the functions bought about 3% for a read, as the profiles had foretold. Transfers may have lost up to 5%, which these runs cannot tell from noise.
+The sale's p99 followed the time that the host kept the cores waiting: 120-178 ms at 12-28 s in all, and 225-353 at 68-177. Halfway through the work, at 917c607b, it was 128, 381 and 621 against 352, 373 and 540.

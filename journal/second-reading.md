@@ -182,3 +182,5 @@ A model that wrote none of these changes read them, and tried those to feeds, `C
 | A quiet direct commit | Accepted, because one PostgreSQL does the same and nothing was acknowledged. To hold every read would close it, and only its cost speaks against that. |
 | Half a commit, past the routers | Accepted. Each fix deadlocks writers or fails correct reads. |
 | A slot that is read by SQL | **Open.** To refuse a `failover` slot when it is made would also refuse one that is then streamed through a router, and kept. A support function in PL/pgSQL cannot tell which slot a read names. A domain with a check, as the type of the slot functions' first argument, could; that was not tried. |
+
+Read again by a third: the backlog's script, the restored seeds, and `cleave.used_relations` as a definer are accepted. `TestATeamOwnsItsStore` looked for a statement that a backup's script now builds as it runs, and looks for the view in that script's list instead.

@@ -126,7 +126,7 @@ func (c *team) newTablesAreBornThere() {
 	c.Run("backup", backup)
 	script, err := os.ReadFile(backup)
 	require.NoError(c.t, err)
-	require.Contains(c.t, string(script), "REFRESH MATERIALIZED VIEW public.takings")
+	require.Contains(c.t, string(script), `"view": "public.takings"`, "it is among those that the script refreshes")
 }
 
 func (c *team) tablesComeAndGo() {
