@@ -99,14 +99,28 @@ func (r result) print(at time.Duration) {
 	}
 }
 
-// ownLines are those that a test has logged, as against its servers' logs.
-var ownLines = regexp.MustCompile(`(?m)^    .{0,300}`)
+var (
+	ownLine     = regexp.MustCompile(`^    .{0,300}`) // one that a test has logged, as against its servers
+	nextTest    = regexp.MustCompile(`^=== [A-Z]+ +(\S+)`)
+	nextVerdict = regexp.MustCompile(`^ *--- (PASS|FAIL|SKIP): `)
+)
 
 const reasonLines = 25
 
-// reason is the end of what a failed test has said.
+// reason is the end of what a failed test has said, without its subtests that passed.
 func (r result) reason() string {
-	lines := ownLines.FindAllString(r.output, -1)
+	var lines []string
+	passed := false
+	for line := range strings.Lines(r.output) {
+		if name := nextTest.FindStringSubmatch(line); name != nil {
+			passed = strings.Contains(r.output, "--- PASS: "+name[1]+" (")
+		} else if verdict := nextVerdict.FindStringSubmatch(line); verdict != nil {
+			passed = verdict[1] != "FAIL"
+		}
+		if own := ownLine.FindString(line); own != "" && !passed {
+			lines = append(lines, own)
+		}
+	}
 	return strings.Join(append(lines[max(0, len(lines)-reasonLines):], ""), "\n")
 }
 

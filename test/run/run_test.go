@@ -64,3 +64,8 @@ func TestOnlyATestsOwnVerdictCounts(t *testing.T) {
 	assert.Equal(t, failed, judge("TestA/b", "--- PASS: TestA (0s)\ntesting: warning: no tests to run\nPASS"))
 	assert.Equal(t, failed, judge("TestA", "--- FAIL: TestA (1s)\n    --- PASS: TestA/b (0s)\nFAIL"))
 }
+
+func TestAFailuresReasonLeavesOutSubtestsThatPassed(t *testing.T) {
+	r := result{output: "=== RUN   TestA/bad\n    why\n=== NAME  TestA/good\n    noise\n--- FAIL: TestA (1s)\n    --- FAIL: TestA/bad (1s)\n    --- PASS: TestA/good (1s)\n"}
+	assert.Equal(t, "    why\n    --- FAIL: TestA/bad (1s)\n", r.reason())
+}
