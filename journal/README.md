@@ -88,6 +88,7 @@ One entry for each design decision: the problem, the options with their numbers,
 | [triggers](triggers.md) | How do a hot table's own triggers fire in a batch? |
 | [order-costs](order-costs.md) | Where do a batched order's round trips and CPU go? |
 | [company](company.md) | How do a crowd's orders share their trips and batches? |
+| [where-time-goes](where-time-goes.md) | Where does the time of a sale day at full size go, and how far is it from the limit? |
 | [sale-day](sale-day.md) | What limits a sale day, and a flip in it? |
 | [queue](queue.md) | How do batches keep their pace through a cold start, a schema change and a flip? |
 | [rush](rush.md) | What makes a sale stall at its start, at a failover and as it sells out? |

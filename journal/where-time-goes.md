@@ -1,0 +1,49 @@
+# Where does a sale day's time go?
+
+The main job at full size: 5,000 orders/s offered for 60 s on 768 pooled connections, beside 11,300 other transactions a second, from a cold start through three
+moves, a reversal and the finishes. One virtual machine with 32 cores runs everything: two routers, four stores of three nodes, and the clients.
+
+**Method.** The client logs each transaction's due time and each statement's time. An order belongs to the phase in which it was due. CPU is from `/proc` at each
+phase's end, waits from `pg_stat_activity` five times a second, and a batch's stages from `cleave_hot_batch_seconds`.
+
+## The limit
+
+| | Least | How it was counted |
+| --- | --- | --- |
+| One order | 3 ms | Alone on one store with two standbys it takes 2 ms. Two-phase commit adds two replicated writes, of 0.49 ms each. |
+| One order among 5,000 a second | 8 ms, and a p99 of about 20 | The hottest row is in three orders of ten, so orders must share a commit. One then waits half a batch and takes a whole one: 3 ms more. An amendment needs a row for 3 round trips and 2 replicated writes, and 30 a second come to the hottest. |
+| Cores | 9 | The clients' 2.1, and the 1.3 ms an order that the batched day costs one store before the split, standbys included. Routers count as free. This is an estimate, and no bound. |
+
+## At commit 1e0fde90
+
+Three runs of one binary differed as the host's speed did. Two fell behind, and placed 4,442 and 4,712 a second with a p99 of 8.9 and 6.2 s. This is the third, which kept up
+with a median of 53 ms and a p99 of 297: 7 and 15 times the limit, on 2.4 times the cores. Nothing failed in any.
+
+| Phase | Seconds | Median, ms | 90% | 99% | Slowest | Share of the slowest 1% | Cores busy | Mean ms in `INSERT`, `UPDATE`, `COMMIT`, and for a connection |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| Cold start | 3.0 | 22 | 34 | 119 | 173 | 0% | 16 | 9, 6, 11, 0 |
+| Move of orders | 4.9 | 29 | 43 | 58 | 86 | 0% | 18 | 11, 7, 12, 0 |
+| Its flip | 1.9 | 38 | 108 | 236 | 443 | 0% | 20 | 18, 10, 18, 0 |
+| Move of inventory | 4.6 | 77 | 217 | 357 | 483 | 22% | 23 | 27, 8, 49, 22 |
+| Its flip | 1.9 | 111 | 221 | 301 | 377 | 4% | 23 | 27, 10, 60, 16 |
+| Move of billing | 4.9 | 62 | 154 | 228 | 334 | 0% | 22 | 22, 7, 48, 7 |
+| Its flip | 1.7 | 89 | 176 | 259 | 308 | 0% | 22 | 26, 8, 54, 4 |
+| Reversal, and the flip again | 2.8 | 160-167 | 270 | 355-399 | 464 | 28% | 22 | 30, 19, 67, 55 |
+| Finishes | 1.5 | 128 | 199 | 284 | 385 | 1% | 23 | 32, 10, 71, 22 |
+| Split | 32.1 | 50 | 194 | 291 | 511 | 44% | 22 | 22, 7, 43, 12 |
+
+Once split, the cores spent 56% of their time computing, 10% in other system calls, 3% in the network stack, 3% waiting for the disk, and **28% idle**. Primaries took
+10.8 cores, routers 6.4, clients 2.1, the coordinator 1.8 and standbys 1.0. On average 9 backends ran, 18 were idle in a transaction, 1.6 waited for a standby and 1.6 for the log.
+
+**The slow orders waited for others, in the hot rows' queue.** A batch took 7.3 ms to form, 1.9 to open and 2.9 to prepare, waited 8.7 for its rows, and then took 3.2 to decide and 1.8 to finish.
+In the reversal it waited 21 ms for them. The evidence that this is the queue, and not CPU:
+
+| Change | Result |
+| --- | --- |
+| No amendments, which are 1.2% of the transactions | 5,000/s held between two runs that fell behind. The p99 was 341 ms, and 70 once split. |
+| Four routers and 2,000 connections | No better: 4,301/s, on 21 cores |
+| 3,500/s | A p99 of 133 ms, and 93 once split |
+| 2,500/s | 153 ms, and 68 once split. 69% of the slowest were in inventory's flip. |
+
+A first guess from earlier runs on eight cores, that the day needs 28 cores, was wrong: batches grow with the load, so an order costs 6.5 ms of CPU at 2,500/s and 4.4 at 5,000.
+So the coordination has to change first: how long an amendment keeps batches from their rows, then the flips, and only then the CPU.
