@@ -47,6 +47,7 @@ func Mix(rate float64) []traffic.Load {
 type Options struct {
 	Cleave  string
 	Rate    float64 // transactions a second
+	Audits  float64 // a second, if not their share of the rate
 	Tables  int
 	Routers int
 	Moves   int      // how many of the groups move
@@ -58,6 +59,9 @@ type Options struct {
 func (o Options) Loads() []traffic.Load {
 	loads := append(traffic.Probes(probes), traffic.Load{Name: "migrate", Rate: migrations, Conns: 1})
 	for _, l := range Mix(o.Rate) {
+		if l.Name == "audit" && o.Audits > 0 {
+			l.Rate, l.Conns = o.Audits, 1+int(o.Audits)
+		}
 		l.Conns += 2*o.Routers + 4 + int(l.Rate/10)
 		loads = append(loads, l)
 	}

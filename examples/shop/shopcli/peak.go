@@ -15,6 +15,7 @@ func peakCommand() *cobra.Command {
 	flags := cmd.Flags()
 	cleaveFlag(cmd, &o.Cleave)
 	flags.Float64Var(&o.Rate, "rate", 1000, "transactions a second")
+	flags.Float64Var(&o.Audits, "audits", 0, "REPEATABLE READ transactions over two groups, a second (default 0.2% of the rate)")
 	flags.IntVar(&o.Tables, "tables", 420, "tables in all")
 	flags.IntVar(&o.Routers, "routers", 2, "routers")
 	flags.IntVar(&o.Moves, "moves", 9, "how many groups move")
