@@ -17,18 +17,20 @@ The helper returns at once on a direct connection, and for cleave's own code. A 
 The store still judges a text, but by a list of what is allowed: each look at the views must be tied to `pid = pg_backend_pid()`. A new spelling is refused.
 At first it dropped all parentheses and counted ties against looks. That took `NOT (... AND pid = pg_backend_pid())` for a tie, and refused an audit trigger for any `OR` after the view's name.
 Now each subquery is judged by itself, a tie must be a whole operand of `AND`, and ties are followed by the views' names. A subquery that is tied only to an outer query's row is refused.
-The router does the same with the parse tree of code that it sees, which lets `cleave check` warn. It keeps one excuse, which an earlier test demands:
-code that calls `pg_backend_pid()` may read `state` and `datname` of all sessions, and gets its own store's.
+The router does the same with the parse tree of code that it sees, which lets `cleave check` warn. It once excused `state` and `datname` of all sessions,
+and that [gave a wrong count](bugs/code-counts-one-stores-sessions.md).
 
 ## ANALYZE
 
 The first guess was that it meets no guard, as an earlier entry says. In fact it evaluates a table's statistics expressions, and so the read guard, which let it pass as DDL. Now the guard refuses.
 A statement that has also run DDL is still excused: a job that adds a partition and then analyses the parent would otherwise stop making partitions.
+The router then asks which placeholders the transaction has analysed, by their lock and their last time, and has their owners do the same.
+The guard cannot record that itself, since `ANALYZE` undoes settings and allows no deferred trigger.
 
 ## LOCK
 
 It opens no table and plans nothing, so no guard can see it. Counting locks around all dynamic SQL was tried first. A read of `pg_locks` took 1.0-1.3 ms, and two would double the cost of a trigger that fills in a template.
-So locks are counted when the text is out of sight, or some function has a `LOCK`. Modes below `SHARE UPDATE EXCLUSIVE` count only beside the word, because `LIKE` and other looks at a definition take them too.
+So locks are counted when the text is out of sight, or some function has a `LOCK`. `ACCESS SHARE` counts only beside the word, because `LIKE` and other looks at a definition take it too. So do the two `ROW` modes once the transaction has run DDL.
 A procedure that commits drops its locks before they are counted. To refuse it for the word would also refuse one that locks its own store's table.
 `CREATE INDEX IF NOT EXISTS` can take a `SHARE` lock and leave no record of DDL, so that mode too counts only beside the word, once the transaction has run that command.
 Counting is dearer than it seemed: on a busy machine, a call that fills in a template took 19-27 ms with it and 14-18 ms before.

@@ -10,6 +10,7 @@ import (
 
 	"cleave/internal/pg/wire"
 	"cleave/internal/router/state"
+	"cleave/internal/router/txn"
 	"cleave/internal/sql/analyze"
 	"cleave/internal/store"
 	"cleave/internal/store/indexstep"
@@ -65,6 +66,21 @@ func (d *Runner) analyzeAll(r *state.Request, tree *pg.Node) (string, error) {
 		}
 	}
 	return "ANALYZE", nil
+}
+
+// repeatAnalyze has each store analyze what code in another took for its own tables. The read guard lets that pass only after DDL,
+// as in a job that adds a partition.
+func (d *Runner) repeatAnalyze(origin *txn.Participant, stores []*store.Store) error {
+	found, err := d.Tx.Exec(origin, wire.Text(`SELECT t FROM cleave.analyzed_placeholders($1) t WHERE t IS NOT NULL`, d.Token()))
+	if err != nil || len(found[0].Rows) == 0 {
+		return err
+	}
+	for _, at := range stores {
+		if _, err := d.Tx.Exec(d.Tx.Participant(at), wire.Text(`SELECT cleave.analyze_owned($1, $2)`, d.Token(), string(found[0].Rows[0][0]))); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 var buildsIndexes = regexp.MustCompile(`(?is)^(reindex|cluster|vacuum\b.*\bfull)\b`)

@@ -60,6 +60,9 @@ func (d *Runner) replayHidden(origin *txn.Participant) error {
 			return keys.Explain(err)
 		}
 	}
+	if err := d.repeatAnalyze(origin, stores); err != nil {
+		return err
+	}
 	if err := d.readAgain(stores); err != nil {
 		return err
 	}

@@ -65,7 +65,7 @@ func (s *Session) ownsSequence(at *store.Store, name string) bool {
 // Locks says which of a statement's locks count as uses.
 type Locks string
 
-// The strong ones start at SHARE UPDATE EXCLUSIVE.
+// The strong ones are all but ACCESS SHARE, which any look at a definition takes too.
 const (
 	NoLocks     Locks = "none"
 	StrongLocks Locks = "strong"

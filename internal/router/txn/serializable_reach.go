@@ -56,9 +56,9 @@ func keepsTransactionIDs(table *catalog.Relation) bool {
 	})
 }
 
-// RequireSameMoment comes before a key's check in a participant. A transaction's own new key is checked on the latest rows.
+// RequireSameMoment comes before a key's check in a participant.
 func (tx *Tx) RequireSameMoment(p *Participant) error {
-	if !p.apart && (tx.ChangedSchema || tx.SerialAt == nil) {
+	if !p.apart && tx.SerialAt == nil {
 		return nil
 	}
 	return tx.requireMomentOfTables(p)

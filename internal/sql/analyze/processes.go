@@ -121,7 +121,7 @@ func (q *processQuery) tie(condition *pg.Node, filtered []string) {
 	}
 }
 
-// findsOthers says whether a query may depend on which other sessions there are. One that only gives the states in the databases names none.
+// findsOthers says whether a query may depend on which other sessions there are.
 func (q processQuery) findsOthers() bool {
 	own := map[string]bool{"": true}
 	for range q.names {
@@ -129,15 +129,7 @@ func (q processQuery) findsOthers() bool {
 			own[tie[0]] = own[tie[0]] || own[tie[1]]
 		}
 	}
-	if !slices.ContainsFunc(q.sessions, func(name string) bool { return !own[name] }) {
-		return false
-	}
-	tellsApart := func(n *pg.ColumnRef) bool {
-		_, name := SplitName(n.Fields)
-		return name != "state" && name != "datname"
-	}
-	return q.TargetList == nil || slices.ContainsFunc(q.TargetList, func(n *pg.Node) bool { return Find[*pg.ColumnRef](n) == nil }) ||
-		slices.ContainsFunc(Find[*pg.ColumnRef](q.SelectStmt), tellsApart)
+	return slices.ContainsFunc(q.sessions, func(name string) bool { return !own[name] })
 }
 
 // hasPID says whether a column, or a whole row, may have an id of the views.

@@ -34,7 +34,8 @@ BEGIN
         'role', current_user, 'settings', pg_catalog.jsonb_object_agg(name, pg_catalog.current_setting(name)))::pg_catalog.text, true)
     FROM pg_catalog.unnest(ARRAY['search_path', 'TimeZone', 'DateStyle', 'IntervalStyle', 'check_function_bodies', 'array_nulls', 'xmloption',
         'transform_null_equals', 'lc_monetary', 'default_table_access_method', 'default_toast_compression', 'session_replication_role']) name;
-    IF TG_TAG OPERATOR(pg_catalog.=) 'CREATE INDEX' THEN -- see cleave.unsealed_uses
+    PERFORM pg_catalog.set_config('cleave.defined', 'on', true); -- see cleave.unsealed_uses: a view, rule or function locks what it would write
+    IF TG_TAG OPERATOR(pg_catalog.=) 'CREATE INDEX' THEN
         PERFORM pg_catalog.set_config('cleave.indexed', 'on', true);
     END IF;
 END $$;

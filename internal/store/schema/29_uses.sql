@@ -7,7 +7,8 @@ SELECT relation, sum(uses)::bigint AS uses FROM (
     UNION ALL
     SELECT stxrelid, pg_stat_get_xact_numscans(stxrelid) + cardinality(array_positions(ARRAY(SELECT relation FROM pg_locks WHERE pid = pg_backend_pid()
         AND current_setting('cleave.counts_locks', true) IN ('strong', 'all')
-        AND (current_setting('cleave.counts_locks', true) = 'all' OR mode NOT IN ('AccessShareLock', 'RowShareLock', 'RowExclusiveLock', 'SIReadLock')
+        AND (current_setting('cleave.counts_locks', true) = 'all' OR mode NOT IN ('AccessShareLock', 'SIReadLock')
+            AND (mode NOT IN ('RowShareLock', 'RowExclusiveLock') OR current_setting('cleave.defined', true) IS DISTINCT FROM 'on')
             AND (mode <> 'ShareLock' OR current_setting('cleave.indexed', true) IS DISTINCT FROM 'on'))), stxrelid)) -- IF NOT EXISTS leaves that lock, and no record of DDL
     FROM pg_statistic_ext WHERE stxnamespace = 'cleave'::regnamespace AND NOT starts_with(stxname, 'sequence_')
     UNION ALL

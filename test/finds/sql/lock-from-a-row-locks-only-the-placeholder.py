@@ -26,6 +26,11 @@ with pair(f"""CREATE TABLE a_other (id int PRIMARY KEY); CREATE TABLE {T} (id in
     p.both(f"""CREATE FUNCTION shut() RETURNS void LANGUAGE plpgsql AS $$ BEGIN LOCK {T}; END $$;
         CREATE FUNCTION by_name() RETURNS void LANGUAGE plpgsql AS $$ BEGIN EXECUTE 'SELECT shut()'; END $$""")
     p.judge("a function that only dynamic SQL calls", [("",)] if CONTROL else REFUSED, answer(p.ours, "SELECT by_name()"))
+    for mode in "ROW SHARE", "ROW EXCLUSIVE":
+        p.both(f"UPDATE steps SET command = 'LOCK {T} IN {mode} MODE'")
+        p.judge(mode, [("",)] if CONTROL else REFUSED, answer(p.ours, "SELECT begin_job()"))
+    p.both(f"UPDATE steps SET command = 'CREATE TEMP VIEW locking AS SELECT FROM {T} FOR UPDATE; DROP VIEW locking'")
+    p.compare("SELECT begin_job()", may_refuse=False)
     p.both("UPDATE steps SET command = 'LOCK steps'")
     p.both(f"BEGIN; LOCK {T}, steps")
     p.compare("SELECT begin_job()", may_refuse=False)

@@ -1,6 +1,6 @@
 #!/usr/bin/python3
 """Stored code of a moved table stores the session's pg_backend_pid(), also beside a search of pg_stat_activity or pg_locks. If it passes
-that id on to such a search in a variable or an argument, it is refused. The control leaves the table in the first store.
+that id on to such a search in a variable or an argument, or looks at other sessions, it is refused. The control leaves the table in the first store.
 """
 from pair import REFUSED, pair
 from rig import CONTROL, answer, connect
@@ -8,13 +8,13 @@ from rig import CONTROL, answer, connect
 MINE = "FROM pg_stat_activity a WHERE a.pid = pg_backend_pid()"
 KEPT = [
     f"INSERT INTO a_log SELECT pg_backend_pid(), state {MINE}",
-    "INSERT INTO a_log (pid, state) VALUES (me, (SELECT min(state) FROM pg_stat_activity WHERE datname = datname))",
     f"INSERT INTO a_log DEFAULT VALUES; UPDATE a_log SET state = (SELECT state {MINE}), pid = pg_backend_pid()",
     """INSERT INTO a_log SELECT DISTINCT me, state FROM pg_locks l JOIN pg_stat_activity a ON a.pid = l.pid
        WHERE granted AND (pg_catalog.pg_backend_pid()) = "a"."pid" AND EXISTS (SELECT * FROM pg_locks WHERE pid = pg_backend_pid())""",
     f"EXECUTE 'INSERT INTO a_log SELECT pg_backend_pid(), state {MINE}'; PERFORM FROM a_log",
 ]
 PASSED_ON = [
+    "INSERT INTO a_log (pid, state) VALUES (me, (SELECT min(state) FROM pg_stat_activity WHERE datname = datname))",
     "INSERT INTO a_log SELECT me, state FROM pg_stat_activity WHERE pid = me",
     "INSERT INTO a_log VALUES (me, state_of(pg_backend_pid()))",
     f"INSERT INTO a_log SELECT pid, state {MINE}",

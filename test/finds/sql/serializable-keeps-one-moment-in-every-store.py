@@ -20,7 +20,7 @@ CASES = (  # its opening, another's commit, its last statement, and how often it
     (f"{BEGIN}; SAVEPOINT a; SET transaction_read_only = on; SAVEPOINT b; TABLE a_orders; ROLLBACK TO a", CUSTOMER, ORDER, 0),
     (f"{BEGIN}; SAVEPOINT a; SET LOCAL transaction_read_only = on; TABLE a_orders; RELEASE a", CUSTOMER, ORDER, 0),
     (f"{BEGIN}; SAVEPOINT a; SET TRANSACTION READ ONLY; TABLE a_orders; RELEASE a", "SELECT", "INSERT INTO a_orders SELECT 1", 0),
-    (f"{BEGIN}; TABLE b_late; ALTER TABLE b_late ADD FOREIGN KEY (customer) REFERENCES customers NOT VALID", "SELECT", "INSERT INTO b_late VALUES (1)", 0),
+    (f"{BEGIN}; TABLE b_late; ALTER TABLE b_late ADD FOREIGN KEY (customer) REFERENCES customers NOT VALID", "SELECT", "INSERT INTO b_late VALUES (1)", 1),
 )
 
 with pair(SCHEMA) as p:
