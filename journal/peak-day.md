@@ -53,3 +53,8 @@ My wrong guess was that stores twice as large would carry twice the rate. The sl
 ## On one machine
 
 `shop peak` at 15,000/s, the sale through 30 routers, and an overload's effect on other groups were not run again. [Their misses](many-routers.md) stand.
+
+## The third cluster
+
+The question: with cuts shared and logins paced, what is the highest rate at which the whole day keeps P1-P7, with 12,000 connections, 110 audits a second, migrations, three flips and a primary that loses power,
+and what do the machines wait for at that rate? One PostgreSQL alone would need 27 cores for the day, so one machine cannot say. The second cluster's layout is the smallest that can.
