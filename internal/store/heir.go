@@ -28,7 +28,7 @@ type sighting struct {
 }
 
 // sightingSQL is told whether the store is external. Its postmaster then outlives a backend's crash, which no other process does.
-const sightingSQL = `SELECT pg_is_in_recovery(),
+const sightingSQL = `SELECT pg_is_in_recovery() OR current_setting('` + PromotingSetting + `', true) IS NOT DISTINCT FROM 'on',
 	CASE WHEN $1 THEN (SELECT backend_start FROM pg_stat_activity WHERE backend_type = 'checkpointer') ELSE pg_postmaster_start_time() END,
 	(SELECT concat(array_agg(xmin)) FROM pg_db_role_setting), concat(current_setting('` + NodesSetting + `', true)), concat(pg_last_wal_receive_lsn()),
 	EXISTS (SELECT FROM pg_stat_wal_receiver WHERE last_msg_receipt_time > clock_timestamp() - $2::interval),

@@ -15,6 +15,9 @@ import (
 // store was grown still finds its next primary.
 const NodesSetting = "cleave.nodes"
 
+// PromotingSetting is on while a managed node has yet to raise its sequences to their bounds. It then counts as a standby.
+const PromotingSetting = "cleave.promoting"
+
 // DescribeNodes returns the value of NodesSetting.
 func DescribeNodes(sc config.Store) string {
 	var all []string

@@ -17,6 +17,12 @@ import (
 
 const drawTimeout = time.Second
 
+// Ceilings makes draws survive a failover, as txn.Cluster does.
+type Ceilings interface {
+	Ceiling(at *store.Store, run int64, sequence string) string
+	KeepDraws(at *store.Store, run int64, sequences []string, under bool) bool
+}
+
 // drawer draws from one store's sequences, in the order in which it is asked.
 type drawer struct {
 	*Cluster
@@ -39,9 +45,9 @@ type drawing struct {
 }
 
 type drawnFrom struct {
-	Values  []int64
-	Ceiling string
-	Seen    int64 // the last disturbance before
+	Values []int64
+	Kept   bool  // they are under a known ceiling
+	Seen   int64 // the last disturbance before
 }
 
 func (s *Service) initDrawer(at *store.Store, d *drawer) {
@@ -138,23 +144,26 @@ func (d *drawer) fill(shared *drawing) {
 	if !shared.shown {
 		return
 	}
-	ceilings := map[string]string{}
-	for i, name := range shared.sequences {
-		ceilings[name] = shared.drawn[i].Ceiling
+	under := !slices.ContainsFunc(shared.drawn, func(from drawnFrom) bool { return !from.Kept })
+	shared.kept = sync.OnceValue(func() bool { return d.Ceilings.KeepDraws(d.at, shared.run, shared.sequences, under) })
+	if !under {
+		go shared.kept() // beside the other stores'
 	}
-	shared.kept = sync.OnceValue(func() bool { return d.KeepCeilings(d.at, shared.run, ceilings) })
-	go shared.kept() // beside the other stores'
 }
 
 // query draws from a range of the sequences. It does not wait for the standbys. Whoever stores a value does so, on the same server.
 func (d *drawer) query(g *store.Grant, shared *drawing, from, to int) error {
 	ctx, cancel := context.WithTimeout(g.Context(), drawTimeout)
 	defer cancel()
-	rows, _ := g.Pool.Query(ctx, `SELECT ids, coalesce(CASE WHEN (SELECT $4::bool) THEN cleave.draw_ceiling($5, name) END, ''), seen FROM (
-			SELECT name, seen, ARRAY(SELECT nextval(name::regclass) FROM generate_series(1, count)) AS ids
-			FROM cleave.begin_rehearsals('') seen, unnest((SELECT $1::text[]), (SELECT $2::int[]), (SELECT $3::int[])) d (name, grp, count)
+	var ceilings []string
+	for _, name := range shared.sequences[from:to] {
+		ceilings = append(ceilings, d.Ceilings.Ceiling(d.at, shared.run, name))
+	}
+	rows, _ := g.Pool.Query(ctx, `SELECT ids, CASE WHEN (SELECT $4::bool) THEN cleave.is_kept($5, name, ceiling::bigint[]) ELSE false END, seen FROM (
+			SELECT name, ceiling, seen, ARRAY(SELECT nextval(name::regclass) FROM generate_series(1, count)) AS ids
+			FROM cleave.begin_rehearsals('') seen, unnest((SELECT $1::text[]), (SELECT $2::int[]), (SELECT $3::int[]), (SELECT $6::text[])) d (name, grp, count, ceiling)
 			WHERE cleave.enter(grp) >= 0 OFFSET 0) drawn`, // arrays that it could see would have the planner run each time
-		shared.sequences[from:to], shared.groups[from:to], shared.counts[from:to], shared.shown, d.Token())
+		shared.sequences[from:to], shared.groups[from:to], shared.counts[from:to], shared.shown, d.Token(), ceilings)
 	drawn, err := pgx.CollectRows(rows, pgx.RowToStructByPos[drawnFrom])
 	copy(shared.drawn[from:to], drawn)
 	return err

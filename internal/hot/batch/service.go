@@ -54,8 +54,7 @@ type Cluster struct {
 	Barrier   *barrier.Barrier
 	Pools     *pool.Pools // that lend to nobody else
 	Token     func() string
-	// KeepCeilings says whether it could make what a run of a store's server has drawn up to these survive a failover.
-	KeepCeilings func(at *store.Store, run int64, bySequence map[string]string) bool
+	Ceilings  Ceilings
 	// Using is told of each use of a store, and must not wait.
 	Using func(*store.Store, auth.Login)
 	// Reread runs clients' queries as their sessions have.

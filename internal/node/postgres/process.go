@@ -40,6 +40,7 @@ type Process struct {
 	keeper *os.File // see hideDeath
 
 	stopping                atomic.Bool // the postmaster has been told to end every session
+	admitted                atomic.Bool // it may have clients
 	lacksKeeper, keepsSlots atomic.Bool
 	stuckBefore             bool // see PassStuckBackends
 }
@@ -171,6 +172,7 @@ func (p *Process) RenewPassword(upstream *Upstream) error {
 // Admit lets in users other than the system user. PostgreSQL must have answered before.
 func (p *Process) Admit() error {
 	defer p.signal(syscall.SIGHUP)
+	p.admitted.Store(true)
 	return p.server.writeAccess(true)
 }
 
@@ -216,11 +218,7 @@ func (p *Process) Promote(ctx context.Context, end wal.Position, term uint32) er
 	if err := p.hideDeath(); err != nil {
 		slog.Warn("if the postmaster alone is killed, a read may show a commit that the standbys lack", "because", err)
 	}
-	if err := errors.Join(p.Admit(), p.server.holdArchiver(), writeFile(filepath.Join(p.server.data, "promote"), "")); err != nil {
-		return err
-	}
-	p.signal(syscall.SIGUSR1)
-	if err := p.await(ctx, func(s State) bool { return s.Primary }); err != nil {
+	if err := p.endRecovery(ctx, end); err != nil {
 		return err
 	}
 	if err := p.server.keepUnlogged(false); err != nil {
@@ -238,11 +236,34 @@ func (p *Process) Promote(ctx context.Context, end wal.Position, term uint32) er
 		go p.chore(ctx, "ready the log of earlier terms", func() error { return p.server.restorePartials(history) })
 	}
 	p.mendSequences(ctx, end)
-	if err := p.server.writeConfigFile(p.server.configured()); err != nil {
-		slog.Warn("subscriptions keep a standby's timeout", "because", err)
-	}
-	p.signal(syscall.SIGHUP)
 	return nil
+}
+
+// endRecovery returns once the server is a primary, and open to all.
+func (p *Process) endRecovery(ctx context.Context, end wal.Position) error {
+	r := &raiser{Process: p}
+	defer r.close()
+	raises, door := r.isNeeded(ctx, end), p.Admit
+	if raises {
+		door = func() error { return r.shutOut(ctx) }
+	}
+	if err := errors.Join(door(), p.server.holdArchiver()); err != nil {
+		return err
+	}
+	if err := writeFile(filepath.Join(p.server.data, "promote"), ""); err != nil {
+		return err
+	}
+	p.signal(syscall.SIGUSR1)
+	if err := p.await(ctx, func(s State) bool { return s.Primary }); err != nil {
+		return err
+	}
+	if raises {
+		if err := r.raise(ctx); err != nil {
+			return err
+		}
+	}
+	defer p.signal(syscall.SIGHUP)
+	return errors.Join(p.server.writeAccess(true), p.server.writeConfigFile(p.server.configured()))
 }
 
 // chore tries a new primary's work until it succeeds, and waits for that only so long.

@@ -138,14 +138,19 @@ func (s *Server) checkSettings(ctx context.Context) error {
 
 // writeSettings writes a standby's. Every server starts as one.
 func (s *Server) writeSettings(upstream *Upstream) error {
-	settings := s.configured()
-	settings["wal_receiver_timeout"], settings[retrySetting] = cmp.Or(settings["wal_receiver_timeout"], streamTimeout), streamRetry
+	settings := s.standbySettings()
 	if upstream != nil {
 		settings["primary_conninfo"] = upstream.conninfo(s.streamPassFile(upstream.Term), s.node.Name) +
 			" options=" + quote("-c wal_sender_timeout="+strings.ReplaceAll(cmp.Or(settings["wal_sender_timeout"], streamTimeout), " ", ""))
 		settings["primary_slot_name"] = upstream.slot
 	}
 	return errors.Join(s.writeConfigFile(settings), s.undoAlterSystem(), writeArchiveScript(s.cluster, s.store, s.node))
+}
+
+func (s *Server) standbySettings() map[string]string {
+	settings := s.configured()
+	settings["wal_receiver_timeout"], settings[retrySetting] = cmp.Or(settings["wal_receiver_timeout"], streamTimeout), streamRetry
+	return settings
 }
 
 // writeConfigFile keeps the file outside the data directory, which a clone or a rewind overwrites.
@@ -184,6 +189,7 @@ func (s *Server) configured() map[string]string {
 	slots, _ := strconv.Atoi(cmp.Or(s.store.Settings["max_connections"], limit))
 	settings["superuser_reserved_connections"] = strconv.Itoa(min(32+4*routers, slots/4))
 	maps.Copy(settings, s.store.Settings)
+	settings[store.PromotingSetting] = "off"
 	return settings
 }
 

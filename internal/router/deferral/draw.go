@@ -13,7 +13,7 @@ import (
 )
 
 // A checkout may ask for its order's id first, with nextval. In a crowd that statement runs in a shared pipeline, and so shares its
-// backend and its replicated write.
+// backend.
 
 // sharesDraw says whether that is worthwhile. An id that follows an update must come from its ticket.
 func (d *Deferral) sharesDraw(r *state.Request) bool {
@@ -41,7 +41,7 @@ func (d *Deferral) tryDraw(r *state.Request) (tag string, err error) {
 	}
 	d.use.shows = []string{t.Table.Qualified}
 	p := d.runShared(at, txn.EnterQuery(t.Table.Group), d.use.query)
-	if !p.kept {
+	if !d.use.kept {
 		return "", d.Tx.Interruption()
 	}
 	if !r.Alone {

@@ -66,7 +66,7 @@ func NewHotRows(r *state.Shared, pools *pool.Pools, coordinators *rpc.Client) *H
 		return slices.Compact(append([]*store.Store{h.Stores.First()}, v.Seeded...))
 	}
 	h.service = batch.NewService(batch.Cluster{
-		Stores: h.Stores, Committer: committer, Barrier: barrier, Pools: pools, Token: h.Token, Reread: h.reread, KeepCeilings: h.Transactions.KeepCeilings,
+		Stores: h.Stores, Committer: committer, Barrier: barrier, Pools: pools, Token: h.Token, Reread: h.reread, Ceilings: h.Transactions,
 		Using: func(at *store.Store, login auth.Login) { h.readyForFlips(pools, at, login) },
 		Picture: func() batch.Picture {
 			v := h.Tracker.Latest()

@@ -10,6 +10,7 @@ import (
 	"cleave/internal/hot/shape"
 	"cleave/internal/pg/sqlstate"
 	"cleave/internal/pg/wire"
+	"cleave/internal/router/txn"
 	"cleave/internal/store"
 	"cleave/internal/store/pool"
 )
@@ -35,7 +36,7 @@ type rehearsalRun struct {
 	queries  []wire.Query
 	joint    *shape.Joint // of its one query, or nil
 	shows    []string     // as in hotUse
-	kept     bool
+	under    bool         // those are under their ceilings
 	results  []wire.Result
 	seen     batch.Seen
 	began    time.Time
@@ -66,9 +67,10 @@ func (d *Deferral) runSharedJointly(at *store.Store, joint *shape.Joint, queries
 		if lane.Do(me, d.canShareTrips(), func(runs []*rehearsalRun) { d.sendRehearsals(at, settings, executionsOf(runs)) }); lane.Idle() {
 			d.hot.lanes.CompareAndDelete(key, lane)
 		}
-		if d.use.kept = me.kept; me.err == nil && d.keeper.NoteDefaults(me.defaults) {
+		if me.err == nil && d.keeper.NoteDefaults(me.defaults) {
 			continue
 		}
+		d.use.kept = me.err == nil && me.shows != nil && d.hot.Transactions.KeepDraws(at, me.seen.Run, me.shows, me.under)
 		if sqlstate.Of(me.err) != sqlstate.LockNotAvailable && !wire.IsStalePlan(me.err) || !d.mayOutwait(start) {
 			return me
 		}
@@ -170,7 +172,8 @@ func (d *Deferral) sendRehearsals(at *store.Store, settings *pool.Settings, todo
 	}
 	for len(todo) > 0 {
 		var seen batch.Seen
-		kept, began := false, time.Now()
+		var ceilings txn.Ceilings
+		began := time.Now()
 		err := d.Tx.Outside(at, d.Login, settings, func(conn *pool.Conn) error {
 			conn.Queue(&setUp, wire.HandlerFunc(func(r wire.Result) { seen = seenBy(at, conn, r) }))
 			var shown []string
@@ -180,11 +183,11 @@ func (d *Deferral) sendRehearsals(at *store.Store, settings *pool.Settings, todo
 					p.defaults, shown = conn.Defaults, with(shown, p.shows...)
 				}
 			}
-			areKept := d.Tx.QueueKeeping(at, conn, shown)
+			if shown != nil {
+				d.Tx.QueueCeilings(conn, shown, &ceilings)
+			}
 			conn.QueueSync()
-			err := conn.Receive(nil)
-			kept = err == nil && areKept()
-			return err
+			return conn.Receive(nil)
 		})
 		if err != nil && (seen.Store == "" || sqlstate.Of(err) == "") {
 			for _, e := range todo {
@@ -195,7 +198,8 @@ func (d *Deferral) sendRehearsals(at *store.Store, settings *pool.Settings, todo
 		for ; len(todo) > 0 && todo[0].completed(); todo = todo[1:] { // a rollback takes no draw back
 			todo[0].distribute()
 			for _, p := range todo[0].runs {
-				p.kept, p.seen, p.began = kept && p.shows != nil, seen, began
+				p.under, _ = ceilings.Cover(seen.Run, p.shows)
+				p.seen, p.began = seen, began
 			}
 		}
 		if len(todo) > 0 {

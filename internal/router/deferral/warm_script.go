@@ -59,7 +59,7 @@ func (w *scriptWarmer) learn(sc *script, statement wire.Query) {
 	if sc.insertion == nil {
 		rehearsal = &sc.probe.Query
 	} else if rehearsal = &sc.insertion.Query; len(sc.insertion.Spec.Sequences) > 0 {
-		setUp = append(setUp, wire.Text(`SELECT cleave.draw_ceiling($1, 'cleave.era', '')`, w.Token())) // its own cannot be read yet
+		setUp = append(setUp, wire.Text(`SELECT cleave.is_kept($1, 'cleave.era', '{}')`, w.Token())) // its own cannot be read yet
 	}
 	if sc.joint == nil { // it is planned for its values
 		return

@@ -98,7 +98,7 @@ func (seq *Tracker) QueueCeilings(p *txn.Participant, r *state.Request) {
 		return
 	}
 	if names := seq.unkeptAt(p.Store); names != nil && ShowsRows(r.Plan) {
-		tx.QueueCeilings(p, names)
+		tx.QueueOwnCeilings(p, names)
 	}
 }
 

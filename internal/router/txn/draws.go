@@ -7,6 +7,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/jackc/pgx/v5"
@@ -14,139 +15,204 @@ import (
 	"cleave/internal/base/combine"
 	"cleave/internal/pg/wire"
 	"cleave/internal/store"
+	"cleave/internal/store/pool"
 )
 
-// A sequence writes to the log for one draw in 32, and that record covers its values up to a ceiling. So a draw survives a
-// failover if its sequence's ceiling is still one that was read before a replicated write, and no setval has come between.
+// A draw survives a failover if its sequence is still under a ceiling that a replicated write has returned. That is as far as the
+// sequence's last log record reaches, or for a busy one a bound much further on. See schema/30_draws.sql.
 
-const ceilingsSQL = `SELECT name, cleave.draw_ceiling($1, name) FROM pg_catalog.unnest($2::pg_catalog.text[]) name`
+const (
+	ceilingTimeout = time.Second
+	// boundsEvery is how often a bound that is in use is renewed, so that nobody waits for the next.
+	boundsEvery = 250 * time.Millisecond
+)
 
-const ceilingTimeout = time.Second
-
-// ceilings reads those of one store, for all of a router's transactions.
+// ceilings has those of one store, for all of a router's transactions.
 type ceilings struct {
-	readings combine.Lane[reading]
-	writes   combine.Lane[int64] // replicated ones, each with the run of its server
-	kept     sync.Map            // a sequence's qualified name -> the last ceiling that is known to be replicated
+	at     *store.Store
+	token  func() string
+	checks combine.Lane[sequenceRound]
+	writes combine.Lane[sequenceRound]
+	last   sync.Map // a sequence's qualified name -> *ceiling
 }
 
-// reading has the sequences that are asked for, and then their ceilings, each with its server's run.
-type reading map[string]string
+type ceiling struct {
+	run     int64  // of the server
+	numbers string // an array
+	since   time.Time
+	renewed atomic.Bool
+}
+
+func (c *ceiling) isBound() bool { return strings.HasSuffix(c.numbers, ",1}") }
+
+// sequenceRound has the sequences that are asked about, and then whether the draws that a run of the server has made from each are kept.
+type sequenceRound struct {
+	kept map[string]bool
+	run  int64
+}
 
 func (c *ceilings) init(at *store.Store, token func() string) {
-	c.readings.Width, c.writes.Width = 2, 2
-	c.writes.Run = func(run *int64) (combine.Pace, error) {
-		g := at.Last()
+	c.at, c.token, c.checks.Width, c.writes.Width = at, token, 2, 2
+	c.checks.Run, c.writes.Run = c.onPrimary(c.check), c.onPrimary(c.write)
+}
+
+func (c *ceilings) onPrimary(do func(context.Context, *store.Grant, map[string]bool) error) func(*sequenceRound) (combine.Pace, error) {
+	return func(r *sequenceRound) (combine.Pace, error) {
+		g := c.at.Last()
 		ctx, cancel := context.WithTimeout(g.Context(), ceilingTimeout)
 		defer cancel()
-		*run = g.Run()
-		return combine.Pace{}, g.Durably(ctx, func(conn *pgx.Conn) error { return store.Sync(ctx, conn) })
-	}
-	c.readings.Run = func(r *reading) (combine.Pace, error) { return combine.Pace{}, r.fill(at.Last(), token()) }
-}
-
-func (r reading) fill(g *store.Grant, token string) error {
-	ctx, cancel := context.WithTimeout(g.Context(), ceilingTimeout)
-	defer cancel()
-	rows, _ := g.Pool.Query(ctx, ceilingsSQL, token, slices.Collect(maps.Keys(r)))
-	for rows.Next() {
-		r.take(g.Run(), rows.RawValues())
-	}
-	return rows.Err()
-}
-
-func (r reading) take(run int64, row [][]byte) {
-	if len(row[1]) > 0 {
-		r[string(row[0])] = fmt.Sprintf("%d %s", run, row[1])
+		r.run = g.Run()
+		return combine.Pace{}, do(ctx, g, r.kept)
 	}
 }
 
-// known returns a sequence's replicated ceiling as its store gave it, or "" if that was another run of the server.
-func (c *ceilings) known(run int64, sequence string) string {
-	kept, _ := c.kept.Load(sequence)
-	if ceiling, sameRun := strings.CutPrefix(fmt.Sprint(kept), fmt.Sprint(run, " ")); sameRun {
-		return ceiling
+// known returns a sequence's ceiling in a run of the server. It has no numbers if there is none.
+func (c *ceilings) known(run int64, sequence string) *ceiling {
+	found, _ := c.last.Load(sequence)
+	if last, ok := found.(*ceiling); ok && last.run == run {
+		return last
 	}
-	return ""
+	return &ceiling{numbers: noCeiling, since: time.Now()}
 }
 
-// read returns none if it fails.
-func (c *ceilings) read(sequences []string) reading {
-	round := c.readings.Join(func(r *reading) {
-		if *r == nil {
-			*r = reading{}
+const noCeiling = "{}"
+
+// keptQuery asks, for each of the sequences, whether it is under its known ceiling.
+func (c *ceilings) keptQuery(run int64, sequences []string) (sql string, params []string) {
+	rows := make([]string, len(sequences))
+	params = []string{c.token()}
+	for i, name := range sequences {
+		params = append(params, name, c.known(run, name).numbers)
+		rows[i] = fmt.Sprintf("($%d::pg_catalog.text, cleave.is_kept($1, $%[1]d, $%d))", len(params)-1, len(params))
+	}
+	return "VALUES " + strings.Join(rows, ", "), params
+}
+
+func (c *ceilings) check(ctx context.Context, g *store.Grant, kept map[string]bool) error {
+	sql, params := c.keptQuery(g.Run(), slices.Collect(maps.Keys(kept)))
+	args := make([]any, len(params))
+	for i, param := range params {
+		args[i] = param
+	}
+	var name string
+	var is bool
+	rows, _ := g.Pool.Query(ctx, sql, args...)
+	_, err := pgx.ForEachRow(rows, []any{&name, &is}, func() error {
+		kept[name] = is
+		return nil
+	})
+	return err
+}
+
+const keepSQL = `SELECT ARRAY(SELECT coalesce(cleave.keep_draws(name, was::bigint[], age), '{}')::text
+	FROM unnest((SELECT $1::text[]), (SELECT $2::text[]), (SELECT $3::interval[])) s (name, was, age)), (` + store.SyncSQL + `) IS NULL`
+
+// write makes a replicated one, and learns the sequences' ceilings.
+func (c *ceilings) write(ctx context.Context, g *store.Grant, kept map[string]bool) error {
+	names, began := slices.Collect(maps.Keys(kept)), time.Now()
+	were, ages := make([]string, len(names)), make([]time.Duration, len(names))
+	for i, name := range names {
+		last := c.known(g.Run(), name)
+		were[i], ages[i] = last.numbers, began.Sub(last.since)
+	}
+	var are []string
+	if err := g.Durably(ctx, func(conn *pgx.Conn) error { return conn.QueryRow(ctx, keepSQL, names, were, ages).Scan(&are, nil) }); err != nil {
+		return err
+	}
+	for i, name := range names {
+		c.last.Store(name, &ceiling{run: g.Run(), numbers: are[i], since: began})
+		kept[name] = true
+	}
+	return nil
+}
+
+func joinRound(lane *combine.Lane[sequenceRound], sequences ...string) *combine.Round[sequenceRound] {
+	return lane.Join(func(r *sequenceRound) {
+		if r.kept == nil {
+			r.kept = map[string]bool{}
 		}
 		for _, name := range sequences {
-			(*r)[name] = ""
+			r.kept[name] = false
 		}
 	})
-	if <-round.Done; round.Err != nil {
-		return nil
-	}
-	return round.Job
 }
 
-// QueueCeilings ends the pipeline of a statement that draws and shows ids, and so spares KeepDrawsOf a round trip.
-func (tx *Tx) QueueCeilings(p *Participant, sequences []string) {
-	params, rows := []string{tx.cluster.token()}, make([]string, len(sequences))
-	for i, name := range sequences {
-		params = append(params, name, tx.cluster.ceilings.Of(p.Store).known(p.conn.Primary.Run(), name))
-		rows[i] = fmt.Sprintf("($%d::pg_catalog.text, cleave.draw_ceiling($1, $%[1]d, $%d))", len(params)-1, len(params))
-	}
-	p.conn.QueueInto(new(wire.Text("VALUES "+strings.Join(rows, ", "), params...)), &p.ceilings)
-	p.ceilingsAt = p.conn.Queued
+// awaitRound says whether a new round finds or makes the draws kept.
+func awaitRound(lane *combine.Lane[sequenceRound], run int64, sequences []string) bool {
+	round := joinRound(lane, sequences...)
+	<-round.Done
+	return round.Err == nil && round.Job.run == run && !slices.ContainsFunc(sequences, func(name string) bool { return !round.Job.kept[name] })
 }
 
-// lastCeilings returns those that a store has given after all the transaction's queries there.
-func (tx *Tx) lastCeilings(at *store.Store) reading {
-	read := reading{}
-	for _, p := range tx.participants {
-		if p.Store == at && p.conn != nil && p.ceilingsAt == p.conn.Queued {
-			for _, row := range p.ceilings.Rows {
-				read.take(p.conn.Primary.Run(), row)
-			}
+// Ceiling returns what cleave.is_kept takes, for a run of a store's server.
+func (c *Cluster) Ceiling(at *store.Store, run int64, sequence string) string {
+	return c.ceilings.Of(at).known(run, sequence).numbers
+}
+
+// KeepDraws says whether it could make what a run of a store's server has drawn from the sequences survive a failover. Under says that
+// cleave.is_kept has found them so, after those draws.
+func (c *Cluster) KeepDraws(at *store.Store, run int64, sequences []string, under bool) bool {
+	of := c.ceilings.Of(at)
+	if !under {
+		return awaitRound(&of.writes, run, sequences)
+	}
+	for _, name := range sequences {
+		if last := of.known(run, name); last.isBound() && time.Since(last.since) > boundsEvery && !last.renewed.Swap(true) {
+			joinRound(&of.writes, name)
 		}
 	}
-	return read
+	return true
+}
+
+// Ceilings is a store's answer to QueueCeilings.
+type Ceilings struct {
+	run  int64
+	rows wire.Result
+}
+
+// QueueCeilings ends a pipeline that draws ids and shows them.
+func (tx *Tx) QueueCeilings(conn *pool.Conn, sequences []string, into *Ceilings) {
+	*into = Ceilings{run: conn.Primary.Run()}
+	sql, params := tx.cluster.ceilings.Of(conn.Primary.Store).keptQuery(into.run, sequences)
+	conn.QueueInto(new(wire.Text(sql, params...)), &into.rows)
+}
+
+// Cover says whether a run's draws from the sequences are under their ceilings, and whether the store was asked about them all.
+func (c *Ceilings) Cover(run int64, sequences []string) (under, asked bool) {
+	under = true
+	for _, name := range sequences {
+		i := slices.IndexFunc(c.rows.Rows, func(row [][]byte) bool { return string(row[0]) == name })
+		if i < 0 || c.run != run {
+			return false, false
+		}
+		under = under && string(c.rows.Rows[i][1]) == "t"
+	}
+	return under, true
+}
+
+// QueueOwnCeilings is QueueCeilings for a participant, and spares KeepDrawsOf a round trip.
+func (tx *Tx) QueueOwnCeilings(p *Participant, sequences []string) {
+	tx.QueueCeilings(p.conn, sequences, &p.ceilings)
+	p.ceilingsAt = p.conn.Queued
 }
 
 // KeepDrawsOf returns once what a run of a store's server has drawn from the sequences survives a failover. With none named, it
 // does so for all. Elsewhere says that some were drawn outside the transaction's own connection.
 func (tx *Tx) KeepDrawsOf(at *store.Store, run int64, sequences []string, elsewhere bool) error {
-	c, read := tx.cluster.ceilings.Of(at), tx.lastCeilings(at)
-	if slices.ContainsFunc(sequences, func(name string) bool { return elsewhere || read[name] == "" }) {
-		read = c.read(sequences)
+	if len(sequences) == 0 {
+		return tx.KeepShownDraws(at, run)
 	}
-	if len(sequences) > 0 && c.keep(run, read, sequences) {
+	var under, asked bool
+	for _, p := range tx.participants {
+		if p.Store == at && p.conn != nil && p.ceilingsAt == p.conn.Queued && !elsewhere {
+			under, asked = p.ceilings.Cover(run, sequences)
+		}
+	}
+	if !asked {
+		under = awaitRound(&tx.cluster.ceilings.Of(at).checks, run, sequences)
+	}
+	if tx.cluster.KeepDraws(at, run, sequences, under) {
 		return nil
 	}
 	return tx.KeepShownDraws(at, run)
-}
-
-// KeepCeilings says whether it could make what a run of a store's server has drawn survive a failover. It takes what cleave.draw_ceiling
-// gave after those draws, or "" for null.
-func (c *Cluster) KeepCeilings(at *store.Store, run int64, bySequence map[string]string) bool {
-	read := reading{}
-	for name, ceiling := range bySequence {
-		read.take(run, [][]byte{[]byte(name), []byte(ceiling)})
-	}
-	return c.ceilings.Of(at).keep(run, read, slices.Collect(maps.Keys(bySequence)))
-}
-
-// keep makes a replicated write on that run, unless the sequences' ceilings are known to be replicated.
-func (c *ceilings) keep(run int64, read reading, sequences []string) bool {
-	if !slices.ContainsFunc(sequences, func(name string) bool {
-		kept, _ := c.kept.Load(name)
-		return kept != read[name] || !strings.HasPrefix(read[name], fmt.Sprint(run, " "))
-	}) {
-		return true
-	}
-	write := c.writes.Join(func(*int64) {})
-	if <-write.Done; write.Err != nil || write.Job != run {
-		return false
-	}
-	for name, ceiling := range read {
-		c.kept.Store(name, ceiling)
-	}
-	return true
 }

@@ -62,7 +62,8 @@ type progress struct {
 	unguarded []int        // those of them for which the call is still to come
 
 	// These answers count while the connection's count of queries is still the one that goes with each.
-	lastCheck, ceilings   wire.Result
+	lastCheck             wire.Result
+	ceilings              Ceilings
 	checkedAt, ceilingsAt int
 }
 

@@ -80,15 +80,15 @@ func (ps *Pools) logIn(at *store.Primary, login auth.Login, defaults string, sta
 	if err != nil {
 		return nil, err
 	}
-	warmOnStandby(ctx, conn)
+	ps.warmOnStandby(ctx, conn)
 	return &spare{conn, at, defaults, time.Now()}, nil
 }
 
 // warmOnStandby has a backend load PL/pgSQL and what its greeting needs while it waits for the promotion. If that breaks the
-// connection, the greeting fails.
-func warmOnStandby(ctx context.Context, conn *wire.Conn) {
+// connection, the greeting fails. Its first query shows the node that this is no direct client, which a promotion may end.
+func (ps *Pools) warmOnStandby(ctx context.Context, conn *wire.Conn) {
 	if conn.Params["in_hot_standby"] == "on" {
-		_, _ = conn.Exec(ctx, wire.Query{SQL: `SELECT cleave.connection_name(), cleave.is_relay()`, Once: true}, defaultsQuery)
+		_, _ = conn.Exec(ctx, ps.greeting, wire.Query{SQL: `SELECT cleave.connection_name(), cleave.is_relay()`, Once: true}, defaultsQuery)
 	}
 }
 

@@ -7,6 +7,7 @@ BEGIN
     IF pg_catalog.pg_sequence_last_value('cleave.schema_clock') <> (SELECT version FROM cleave.catalog) THEN
         PERFORM cleave.rewind_schema_clock();
     END IF;
+    PERFORM cleave.raise_sequences() FROM cleave.bounds WHERE run <> pg_catalog.pg_postmaster_start_time() LIMIT 1;
     replicated := pg_catalog.pg_snapshot_xmin(pg_catalog.pg_current_snapshot())::xid;
     IF who IS NULL THEN
         PERFORM pg_catalog.pg_logical_emit_message(true, 'cleave', '');

@@ -258,6 +258,7 @@ BEGIN
             UPDATE cleave.authority SET declined = new_epoch WHERE group_id = grp;
             RETURN false;
         END IF;
+        PERFORM cleave.note_setval();
         PERFORM cleave.set_sequence(to_regclass(key), (value ->> 0)::bigint, (value ->> 1)::boolean) FROM jsonb_each(sequences);
         PERFORM cleave.set_sequence('cleave.last_opening', pg_current_xact_id()::text::bigint, true);
         PERFORM cleave.begin_feeds(grp), cleave.set_epoch(grp, new_epoch);

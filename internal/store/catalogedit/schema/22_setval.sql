@@ -1,7 +1,12 @@
 -- Puts a direct client's setval, and during a flip everyone's nextval, behind the fence.
 
--- The log's position at the last setval, after which a sequence may come to a value for the second time. See txn/draws.go.
+-- The log's position at the last setval, after which a sequence may come to a value for the second time. See schema/30_draws.sql.
 CREATE SEQUENCE cleave.last_setval;
+
+CREATE FUNCTION cleave.note_setval() RETURNS void LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
+BEGIN
+    PERFORM cleave.set_sequence('cleave.last_setval', (pg_current_wal_insert_lsn() - '0/0')::bigint, true);
+END $$;
 
 -- A direct client's setval enters the sequence's group as a write does. A router has cleave.confirm_uses do that, and is
 -- stopped here only behind the fence.
@@ -14,7 +19,7 @@ BEGIN
     ELSIF NOT cleave.is_relay() THEN
         PERFORM cleave.enter(group_id) FROM cleave.placements_in(ARRAY[seq::oid]) WHERE kind = 'S' AND (guarded OR NOT cleave.owns(group_id));
     END IF;
-    PERFORM cleave.set_sequence('cleave.last_setval', (pg_current_wal_insert_lsn() - '0/0')::bigint, true) FROM pg_class
+    PERFORM cleave.note_setval() FROM pg_class
     WHERE oid = seq AND relpersistence = 'p' AND relnamespace <> 'cleave'::regnamespace AND NOT current_setting('transaction_read_only')::boolean;
 END $$;
 
@@ -154,4 +159,4 @@ BEGIN
     RETURN cleave_setval(seq, value, called);
 END $$;
 
-REVOKE ALL ON FUNCTION cleave.guard_setval, cleave.guard_fast_path, cleave.replace_setval, cleave.write_nextval, cleave.guard_nextval, cleave.unguard_nextval, cleave.flag_fences, cleave.set_sequence FROM PUBLIC;
+REVOKE ALL ON FUNCTION cleave.note_setval, cleave.guard_setval, cleave.guard_fast_path, cleave.replace_setval, cleave.write_nextval, cleave.guard_nextval, cleave.unguard_nextval, cleave.flag_fences, cleave.set_sequence FROM PUBLIC;

@@ -38,6 +38,7 @@ $$;
 -- Has those that are used up go on where the record of a group that is still frozen has them.
 CREATE FUNCTION cleave.resume_sequences(a cleave.authority, near_end_too boolean) RETURNS void LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
 BEGIN
+    PERFORM cleave.note_setval();
     PERFORM cleave.set_sequence(seq, last, called) FROM cleave.recorded_sequences(a.sequences)
     WHERE cleave.epoch(a.group_id) < 0 AND (far_from_end OR near_end_too) AND pg_sequence_last_value(seq) = bound;
 END $$;

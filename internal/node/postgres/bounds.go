@@ -1,0 +1,121 @@
+package postgres
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"syscall"
+	"time"
+
+	"github.com/jackc/pgx/v5"
+
+	"cleave/internal/base/config"
+	"cleave/internal/base/sleep"
+	"cleave/internal/commit/xact"
+	"cleave/internal/node/wal"
+	"cleave/internal/pg/sqlstate"
+	"cleave/internal/store"
+)
+
+// Routers show a busy sequence's ids up to a bound that is replicated ahead (schema/30_draws.sql), and the log may lack those draws.
+// So a new primary keeps everyone out until it has raised each sequence to its bound.
+
+// raiser has the connection to the application's database that does so.
+type raiser struct {
+	*Process
+	conn *pgx.Conn
+}
+
+func (r *raiser) connect(ctx context.Context) (err error) {
+	if r.conn == nil || r.conn.IsClosed() {
+		r.conn, err = connectTo(ctx, r.cluster, r.addr, r.cluster.Database)
+	}
+	return err
+}
+
+func (r *raiser) close() {
+	if r.conn != nil {
+		_ = r.conn.Close(r.exited)
+	}
+}
+
+// hasBounds is false for a store that cleave has not used yet, that has an earlier format, or whose database admits nobody.
+func (r *raiser) hasBounds(ctx context.Context) (has bool, err error) {
+	err = r.connect(ctx)
+	if code := sqlstate.Of(err); code == sqlstate.UndefinedDatabase || code == sqlstate.NotInState {
+		return false, nil
+	} else if err == nil {
+		err = r.conn.QueryRow(ctx, `SELECT to_regclass('cleave.bounds') IS NOT NULL`).Scan(&has)
+	}
+	if has {
+		err = r.conn.QueryRow(ctx, `SELECT EXISTS (SELECT FROM cleave.bounds)`).Scan(&has)
+	}
+	return has, err
+}
+
+// isNeeded comes before the promotion. It is true if the standby cannot tell.
+func (r *raiser) isNeeded(ctx context.Context, end wal.Position) bool {
+	if s := r.State(); !s.Standby || s.replayed < end.LSN {
+		return true
+	}
+	ctx, cancel := context.WithTimeout(ctx, choreWait)
+	defer cancel()
+	has, err := r.hasBounds(ctx)
+	return has || err != nil
+}
+
+// shutOut refuses logins, and ends the sessions of direct clients. cleave's own processes wait for store.PromotingSetting.
+func (r *raiser) shutOut(ctx context.Context) error {
+	settings := r.server.standbySettings()
+	settings[store.PromotingSetting] = "on"
+	if err := errors.Join(r.server.writeAccess(false), r.server.writeConfigFile(settings)); err != nil {
+		return err
+	}
+	if r.signal(syscall.SIGHUP); !r.admitted.Load() {
+		return nil
+	}
+	spared, err := r.awaitShut(ctx)
+	if sqlstate.Of(err) == sqlstate.CannotConnectNow { // so it has never had a session
+		return nil
+	} else if err != nil {
+		return fmt.Errorf("shut clients out for the promotion: %w", err)
+	}
+	for pid := range r.titles { // one that is still logging in has the old rules, and is in no view yet
+		if !slices.Contains(spared, pid) {
+			_ = syscall.Kill(pid, syscall.SIGTERM) // the logger ignores it
+		}
+	}
+	return nil
+}
+
+// awaitShut returns the processes that may stay, once the postmaster has read the new rules.
+func (r *raiser) awaitShut(ctx context.Context) (spared []int, err error) {
+	for shut := false; !shut; {
+		err = r.use(ctx, func(conn *pgx.Conn) error {
+			return conn.QueryRow(ctx, `SELECT current_setting($1) = 'on', ARRAY(
+				SELECT pid FROM pg_stat_activity WHERE backend_type NOT IN ('client backend', 'walsender') OR usename = $2
+				UNION ALL SELECT pid FROM pg_locks WHERE locktype = 'advisory' AND classid = $3 AND pid IS NOT NULL)`,
+				store.PromotingSetting, config.SystemUser, xact.OriginLockClass).Scan(&shut, &spared)
+		})
+		if err != nil || !shut && !sleep.For(ctx, time.Millisecond) {
+			return nil, errors.Join(err, ctx.Err())
+		}
+	}
+	return spared, nil
+}
+
+// raise waits for no standby. Whatever follows from it comes later in the same log.
+func (r *raiser) raise(ctx context.Context) error {
+	has, err := r.hasBounds(ctx)
+	if err != nil && r.conn != nil && r.conn.IsClosed() { // a conflict with the replay has ended it
+		has, err = r.hasBounds(ctx)
+	}
+	if has && err == nil {
+		_, err = r.conn.Exec(ctx, `SET synchronous_commit = off; SELECT cleave.raise_sequences()`)
+	}
+	if err != nil {
+		return fmt.Errorf("raise the sequences to their bounds: %w", err)
+	}
+	return nil
+}

@@ -1,0 +1,43 @@
+# Showing an id with no replicated write
+
+## Problem
+
+An id that a client has been shown [must survive a failover](bugs/id-of-open-transaction-is-given-twice.md). A sequence logs 32 values ahead, so in a sale nearly every
+shared pipeline passed that, and waited for the standbys. An order had one such write in a row, or four if each insert returns its id, and those under a ticket held up all later tickets.
+
+## Options
+
+| Option | Result |
+| --- | --- |
+| Have PostgreSQL log further ahead, by changing the step or the cache for one draw | On paper: `log_cnt` never passes 32, so the next record takes the value back. |
+| Ids leased to routers | They come out of order. |
+| Wait at the commit that stores the id | That may be another router's, which cannot know. |
+| **A bound in a table, to which the next primary raises the sequence** | Chosen. It [had lost](order-costs.md) because a direct client could draw before the raise. |
+
+## Choice
+
+A router's replicated write returns each sequence's *ceiling*. If the sequence is fast, that is a bound about 2 s ahead, which `cleave.keep_draws` has put in `cleave.bounds`. A bound in use is renewed
+in the background. After its draws a pipeline only asks whether the sequence is still under the ceiling. `models/bounds.pml` checks this, and three broken variants fail it.
+
+**A bound ends by itself.** It goes with the sequence's file and with `cleave.last_setval`. If either has changed in the log that survives, then so have all the draws that the bound covered, since each was checked
+before that change. So a `RESTART` or a `setval` is never undone. The same goes for a prepared transaction that has the sequence locked, which would otherwise block the raise for good.
+
+**Nobody draws before the raise.** A connection outlives its server's promotion, so closing `pg_hba.conf` is not enough.
+
+| Who | What stops them |
+| --- | --- |
+| A new login | `pg_hba.conf` |
+| A direct client of the standby, also in mid-login | The node ends it, if the store has any bound. |
+| Routers, movers and coordinators | `cleave.promoting`, for which they take the node for a standby. One reload lifts both. |
+| A subscription's worker, or a preloaded library's | Such a store gets no bounds. Nor does an external one. |
+
+`default_transaction_read_only` would have needed no disconnection, but a client can override it. A node of an earlier version raises nothing, so the first renewal of a lease does.
+Its direct clients can come before that, during the rolling restart of an upgrade.
+
+A shared pipeline no longer commits its own replicated write. That way had [won narrowly](sale-day.md#what-lost) over a separate write, which stores with no bounds now have.
+
+## Costs
+
+- A failover leaves a gap of about 2 s of ids in a busy sequence, and 100,000 at most. A sequence under 64 draws a second, one that cycles and one near its end get no bound.
+- Each `setval` in a store ends all its bounds, so the next id of each sequence waits once.
+- A promotion logs in to the application's database once more.
