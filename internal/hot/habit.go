@@ -3,6 +3,7 @@ package hot
 import (
 	"context"
 	"maps"
+	"math/bits"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -10,17 +11,19 @@ import (
 )
 
 const (
-	habitPeriod = 1024 // transactions, after two of which a large basket is forgotten
-	probeEvery  = 16   // of the transactions that are kept from tickets, one gets one, in case its kind has changed
-	mostWasted  = 0.25
-	pioneerWait = 400 * time.Millisecond
-	rushWait    = time.Second // in its place, on a router whose every step is slow and cold
+	habitPeriod  = 1024 // transactions, after two of which a large basket is forgotten
+	probeEvery   = 16   // of the transactions that are kept from tickets, one gets one, in case its kind has changed
+	mostWasted   = 0.25
+	pioneerWait  = 400 * time.Millisecond
+	rushWait     = time.Second            // in its place, on a router whose every step is slow and cold
+	doublesEvery = 300 * time.Millisecond // the number of those that have given up after that
 )
 
 // Habit is what the transactions that run one statement go on to do. It only guides guesses.
 type Habit struct {
 	precedes atomic.Pointer[[]string] // the tables whose rows they update next; nil until one has got that far, or ended
 	underWay atomic.Int32
+	waiting  atomic.Uint32 // in Await
 	Visits
 	Spread Spread
 
@@ -106,8 +109,8 @@ func (h *Habit) Learn(s Sequel) {
 }
 
 // Await lets one transaction go on to find out what its kind does, and keeps the others waiting a while for that.
-// They would all guess wrong together. It returns true to one that must still guess.
-func (h *Habit) Await(ctx context.Context, rush bool) (guesses bool) {
+// It returns true to one that must still guess. A guess may make it lock a row, so those of a rush give up a few at a time.
+func (h *Habit) Await(ctx context.Context, isRush func() bool) (guesses bool) {
 	h.mu.Lock()
 	known, learnt := h.known, h.count > 0
 	if !learnt && known == nil {
@@ -117,17 +120,18 @@ func (h *Habit) Await(ctx context.Context, rush bool) (guesses bool) {
 	if learnt || known == nil {
 		return !learnt
 	}
-	wait := pioneerWait
-	if rush {
-		wait = rushWait
-	}
-	select {
-	case <-known:
+	ahead := h.waiting.Add(1) - 1
+	defer h.waiting.Add(^uint32(0))
+	learns := func(within time.Duration) bool {
+		select {
+		case <-known:
+			return true
+		case <-ctx.Done():
+		case <-time.After(within):
+		}
 		return false
-	case <-ctx.Done():
-	case <-time.After(wait):
 	}
-	return true
+	return !learns(pioneerWait) && (!isRush() || !learns(rushWait-pioneerWait+time.Duration(bits.Len32(ahead))*doublesEvery))
 }
 
 // Spent notes what has become of a ticket. It is wasted if its transaction has had to lock the row before it was ready to commit.

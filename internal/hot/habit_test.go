@@ -1,6 +1,7 @@
 package hot
 
 import (
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -57,7 +58,7 @@ func TestOthersWaitAWhileForThePioneer(t *testing.T) {
 		var h Habit
 		wait := func() time.Duration {
 			start := time.Now()
-			h.Await(t.Context(), false)
+			h.Await(t.Context(), func() bool { return false })
 			return time.Since(start)
 		}
 		require.Zero(t, wait())
@@ -65,6 +66,28 @@ func TestOthersWaitAWhileForThePioneer(t *testing.T) {
 		time.AfterFunc(time.Millisecond, func() { h.Learn(Sequel{}) })
 		require.Equal(t, time.Millisecond, wait())
 		require.Zero(t, wait())
+	})
+}
+
+func TestARushGivesUpOnASlowPioneerAFewAtATime(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var h Habit
+		var came, guessed atomic.Int32
+		for range 101 {
+			go func() {
+				if came.Add(1); h.Await(t.Context(), func() bool { return came.Load() > 12 }) {
+					guessed.Add(1)
+				}
+			}()
+			synctest.Wait()
+		}
+		time.Sleep(rushWait - time.Millisecond)
+		require.EqualValues(t, 1, guessed.Load(), "the first to wait came before it was a rush")
+		time.Sleep(2*doublesEvery + 2*time.Millisecond)
+		require.EqualValues(t, 1+4, guessed.Load())
+		h.Learn(Sequel{})
+		synctest.Wait()
+		require.EqualValues(t, 1+4, guessed.Load())
 	})
 }
 

@@ -211,7 +211,7 @@ func (st *study) drewLive(sequences []string) {
 func (d *Deferral) guesses() bool {
 	st := &d.study
 	if !st.awaited {
-		st.awaited, st.unknown = true, st.first.Await(d.Tx.Context(), d.hot.door.Inside() > d.hot.crowd)
+		st.awaited, st.unknown = true, st.first.Await(d.Tx.Context(), func() bool { return d.hot.door.Inside() > d.hot.crowd })
 	}
 	return st.unknown
 }
