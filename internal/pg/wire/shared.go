@@ -161,13 +161,6 @@ func (l *Lane[K, M]) Do(member M, patient bool, send func([]M)) {
 	sent = []Answer{}
 }
 
-// Idle says whether no pipeline is under way.
-func (l *Lane[K, M]) Idle() bool {
-	l.mu.Lock()
-	defer l.mu.Unlock()
-	return len(l.places) == 0
-}
-
 // The callers of the rest hold the lock.
 
 func (l *Lane[K, M]) join(sh *Shared[K, M], member M, patient bool) int {

@@ -94,7 +94,7 @@ func TestEachRequestIsSentOnceAndAfterItsCall(t *testing.T) {
 			})
 		}
 		all.Wait()
-		require.True(t, lane.Idle())
+		require.Empty(t, lane.places)
 		require.Less(t, len(pipelines), 50)
 	})
 }

@@ -45,7 +45,7 @@ type HotRows struct {
 	library         *shape.Library
 	answers         *lru.Cache[statementKey, *sync.Map]
 	scarce          sync.Map // its keys are the rows that a session has stopped yielding on
-	lanes           sync.Map // laneKey -> *rehearsalLane
+	lanes           *lru.Cache[laneKey, *rehearsalLane]
 	containedWrites *lru.Cache[containedKey, *shape.ContainedWrite]
 }
 
@@ -53,6 +53,7 @@ type HotRows struct {
 func NewHotRows(r *state.Shared, pools *pool.Pools, coordinators *rpc.Client) *HotRows {
 	h := &HotRows{Shared: r}
 	h.containedWrites, _ = lru.New[containedKey, *shape.ContainedWrite](maxShapes)
+	h.lanes, _ = lru.New[laneKey, *rehearsalLane](maxShapes)
 	h.habits, _ = lru.New[string, *hot.Habit](maxShapes)
 	h.tables, _ = lru.New[tableKey, *definition](maxShapes)
 	h.answers, _ = lru.New[statementKey, *sync.Map](maxShapes)

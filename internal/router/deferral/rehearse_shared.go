@@ -30,6 +30,18 @@ type laneKey struct {
 	user, settings string
 }
 
+// laneOf keeps a lane while it is idle too, since that is when a crowd gathers for its next pipeline.
+func (h *HotRows) laneOf(key laneKey) *rehearsalLane {
+	lane, known := h.lanes.Get(key)
+	if !known {
+		lane = &rehearsalLane{Limits: wire.Limits{Width: h.pipelines, Gap: combine.CrowdGap}}
+		if earlier, found, _ := h.lanes.PeekOrAdd(key, lane); found {
+			return earlier
+		}
+	}
+	return lane
+}
+
 // rehearsalRun is one session's queries, and their outcome.
 type rehearsalRun struct {
 	caching
@@ -59,14 +71,8 @@ func (d *Deferral) runSharedJointly(at *store.Store, joint *shape.Joint, queries
 			return &rehearsalRun{err: err}
 		}
 		key := laneKey{at, d.Login.User, settings.Key()}
-		found, ok := d.hot.lanes.Load(key)
-		if !ok {
-			found, _ = d.hot.lanes.LoadOrStore(key, &rehearsalLane{Limits: wire.Limits{Width: d.hot.pipelines, Gap: combine.CrowdGap}})
-		}
-		lane, me := found.(*rehearsalLane), &rehearsalRun{caching: d.use.caching, queries: queries, joint: joint, shows: d.use.shows} //nolint:forcetypeassert // the map holds nothing else
-		if lane.Do(me, d.canShareTrips(), func(runs []*rehearsalRun) { d.sendRehearsals(at, settings, executionsOf(runs)) }); lane.Idle() {
-			d.hot.lanes.CompareAndDelete(key, lane)
-		}
+		lane, me := d.hot.laneOf(key), &rehearsalRun{caching: d.use.caching, queries: queries, joint: joint, shows: d.use.shows}
+		lane.Do(me, d.canShareTrips(), func(runs []*rehearsalRun) { d.sendRehearsals(at, settings, executionsOf(runs)) })
 		if me.err == nil && d.keeper.NoteDefaults(me.defaults) {
 			continue
 		}
