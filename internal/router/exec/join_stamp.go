@@ -20,11 +20,16 @@ import (
 // stamp, it is left out. Under any other, the read starts over with it.
 
 const stampSQL = `SELECT pg_catalog.concat(
-	ARRAY(SELECT (xmin, pg_catalog.pg_relation_filenode(oid)) FROM pg_catalog.pg_class WHERE oid %[1]s),
-	pg_catalog.hash_array_extended(ARRAY(SELECT xmin FROM pg_catalog.pg_attribute WHERE attrelid %[1]s
-		UNION ALL SELECT xmin FROM pg_catalog.pg_index WHERE indrelid %[1]s
-		UNION ALL SELECT xmin FROM pg_catalog.pg_enum WHERE oid OPERATOR(pg_catalog.>) 0), 0))
-	WHERE pg_catalog.pg_sequence_last_value('cleave.schema_clock') OPERATOR(pg_catalog.<=) %[2]d`
+	ARRAY(%s),
+	pg_catalog.hash_array_extended(ARRAY(%s UNION ALL SELECT xmin FROM pg_catalog.pg_enum WHERE oid OPERATOR(pg_catalog.>) 0), 0))
+	WHERE pg_catalog.pg_sequence_last_value('cleave.schema_clock') OPERATOR(pg_catalog.<=) %d AND %s`
+
+// Each table has queries of its own. For a list of tables, the planner would scan a catalog of a few thousand rows.
+const (
+	classStampSQL = `SELECT (xmin, pg_catalog.pg_relation_filenode(oid)) FROM pg_catalog.pg_class WHERE oid OPERATOR(pg_catalog.=) %s`
+	partsStampSQL = `SELECT xmin FROM pg_catalog.pg_attribute WHERE attrelid OPERATOR(pg_catalog.=) %[1]s
+		UNION ALL SELECT xmin FROM pg_catalog.pg_index WHERE indrelid OPERATOR(pg_catalog.=) %[1]s`
+)
 
 // stampRest follows a lock that has failed.
 const stampRest = time.Second
@@ -74,13 +79,13 @@ func newStamp(key stampKey, tables []string, version int64) *stamp {
 	if key.snapshotted { // which would be too old after a wait
 		s.lock.SQL = "LOCK " + key.tables + " IN ACCESS SHARE MODE NOWAIT"
 	}
-	for i, name := range tables {
-		tables[i] = "pg_catalog.to_regclass(" + literal.Text(name) + ")"
+	var classes, parts, rights []string
+	for _, name := range tables {
+		table := "pg_catalog.to_regclass(" + literal.Text(name) + ")::pg_catalog.oid"
+		classes, parts = append(classes, fmt.Sprintf(classStampSQL, table)), append(parts, fmt.Sprintf(partsStampSQL, table))
+		rights = append(rights, "pg_catalog.has_table_privilege("+table+", 'SELECT')") // or the lock would fail
 	}
-	s.query.SQL = fmt.Sprintf(stampSQL, "OPERATOR(pg_catalog.=) ANY (ARRAY["+strings.Join(tables, ", ")+"]::pg_catalog.oid[])", version)
-	for _, table := range tables { // or the lock would fail
-		s.query.SQL += " AND pg_catalog.has_table_privilege(" + table + ", 'SELECT')"
-	}
+	s.query.SQL = fmt.Sprintf(stampSQL, strings.Join(classes, " UNION ALL "), strings.Join(parts, " UNION ALL "), version, strings.Join(rights, " AND "))
 	return s
 }
 
