@@ -50,6 +50,7 @@ type Txn struct {
 
 	watches []context.CancelFunc // see watchHolder
 	renews  bool                 // see KeepRenewing
+	holding bool                 // see Locked
 	granted time.Time            // when it was first granted rows to hold
 	had     time.Duration        // rows, once it has given them up
 }
@@ -174,6 +175,14 @@ func (c *Client) watchReach(ctx context.Context, at endpoint, stores []int, stop
 func (t *Txn) Drawn(turn int, last bool) {
 	if t.at != nil {
 		t.at.Tell(method, encode(&Request{Txn: t.id, Drew: &Drew{Turn: turn, Last: last}}))
+	}
+}
+
+// Locked says that a holder has its rows in the store, so that the next may wait for them there. It does not wait.
+func (t *Txn) Locked() {
+	if t.at != nil && !t.holding {
+		t.holding = true
+		t.at.Tell(method, encode(&Request{Txn: t.id, Holding: true}))
 	}
 }
 

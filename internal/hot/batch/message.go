@@ -13,7 +13,7 @@ import (
 )
 
 // method carries the version of these messages.
-const method = "hot/11"
+const method = "hot/12"
 
 // Request is what a router asks of the queue for one transaction.
 type Request struct {
@@ -26,6 +26,7 @@ type Request struct {
 	Locked   *Locked      // in place of a request
 	Drew     *Drew        // likewise
 	Renewal  *Renewal     // likewise
+	Holding  bool         // likewise: see queue.Locked
 	Notes    []Note       // that it has found under its locks
 	Traces   []Traced     // likewise
 	Stays    []queue.Stay // of End

@@ -189,6 +189,9 @@ func (s *Service) handle(ctx context.Context, request []byte) ([]byte, error) {
 	case c.Renewal != nil:
 		s.post(func(now time.Time) { s.queue.Renew(now, c.Txn, c.Renewal.Blocked) })
 		return nil, nil
+	case c.Holding:
+		s.post(func(time.Time) { s.queue.Locked(c.Txn) })
+		return nil, nil
 	case c.Locked != nil:
 		s.post(func(now time.Time) { s.takeReport(now, c) })
 	case !s.resolve(c):

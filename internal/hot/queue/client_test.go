@@ -332,6 +332,7 @@ func (c *client) hold(last bool) bool {
 		return false
 	}
 	if !c.ticketed {
+		c.sim.post(func() { c.sim.queue.Locked(c.id) })
 		return true
 	}
 	c.ticketed, r.Leaves = false, make([]uint32, len(c.rows))

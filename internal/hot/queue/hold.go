@@ -94,7 +94,7 @@ func (a *advance) mayHold(t *txn, r *row) bool {
 	}
 	k := t.ticket
 	switch {
-	case len(r.holders) > 0 && !r.takesSecond(t, a.now) && !r.takesFurther(t), len(r.batches) > 0, r.batch != nil, r.state == inspecting:
+	case len(r.holders) > 0 && !r.takesSecond(t) && !r.takesFurther(t), len(r.batches) > 0, r.batch != nil, r.state == inspecting:
 		return false
 	case t.held == nil && !t.Further && (t.followsHolder(r) || r.readyAhead && k == nil):
 		return false
@@ -107,10 +107,10 @@ func (a *advance) mayHold(t *txn, r *row) bool {
 // takesSecond lets a second holder wait in the store, unless members are waiting too: the row then changes hands sooner.
 // It could get there first, so neither may rely on a ticket or on a row's value. The two meet only on the row that each locks first, so it closes no cycle of waits.
 // Its other rows are idle meanwhile, which pays only while holders relay this one.
-// Among slow holders it waits until the first must have woken, so that they keep their order.
-func (r *row) takesSecond(t *txn, now time.Time) bool {
-	first, woken := r.holders[0], !r.slow || now.Sub(r.heldSince()) > briefHold
-	return len(r.holders) == 1 && t.Rows[0] == r.name && !r.lockedLater && woken && !r.memberAhead && !first.shown && first.ticket == nil && !t.Sole && t.ticket == nil && t.held == nil &&
+// It waits here until the first has its lock, so that they keep their order.
+func (r *row) takesSecond(t *txn) bool {
+	first := r.holders[0]
+	return len(r.holders) == 1 && t.Rows[0] == r.name && !r.lockedLater && first.locked && !r.memberAhead && !first.shown && first.ticket == nil && !t.Sole && t.ticket == nil && t.held == nil &&
 		!slices.ContainsFunc(t.rows, func(other *row) bool { return other != r && (len(other.holders) > 0 || r.relayed.IsZero()) })
 }
 
@@ -159,6 +159,13 @@ func (a *advance) grant(t *txn) {
 	}
 	t.Want = nothing
 	a.actions = append(a.actions, answer)
+}
+
+// Locked says that a holder has got past the store's lock on its first rows.
+func (q *Queue) Locked(id ID) {
+	if t := q.txns[id]; t != nil && t.held != nil {
+		t.locked = true
+	}
 }
 
 // Holds says whether a transaction has been granted all these rows, and has them still.

@@ -37,7 +37,6 @@ const (
 	contestPatience = 2 * time.Second  // tickets wait this long for foreigners to cease
 	calmAfter       = 50 * time.Millisecond
 	agedAfter       = 50 * time.Millisecond
-	briefHold       = 15 * time.Millisecond
 	longHold        = 250 * time.Millisecond
 	dueAfter        = 75 * time.Millisecond   // a member lets holders go first for this long
 	backlogPatience = 1700 * time.Millisecond // of a holder in a sale
@@ -188,6 +187,7 @@ type txn struct {
 	held       []*row
 	heldSince  time.Time
 	sole       bool
+	locked     bool     // it has reported that it has its rows in the store
 	shown      bool     // it has been sole, so its client may know values that it has yet to lock
 	roams      []string // tables, since heldSince
 	pinned     []string // rows of those
@@ -343,9 +343,6 @@ func (q *Queue) EndButForClaims(now time.Time, id ID) {
 // release takes back the rows that a transaction has been granted.
 func (q *Queue) release(now time.Time, t *txn) {
 	for _, r := range t.held {
-		if r.holders[0] == t {
-			r.slow = (r.slow || len(r.holders) > 1) && now.Sub(r.heldSince()) > briefHold
-		}
 		if r.holders[0] == t && (len(r.holders) > 1 || r.number == q.passes && r.queued > 0) {
 			r.relayed = now
 		}
@@ -355,7 +352,7 @@ func (q *Queue) release(now time.Time, t *txn) {
 			r.known = false
 		}
 	}
-	t.held, t.near = nil, false
+	t.held, t.near, t.locked = nil, false, false
 }
 
 func (q *Queue) answer(t *txn, v Verdict) {

@@ -47,7 +47,6 @@ type row struct {
 	taken    time.Time // when a holder last found it with none
 	relayed  time.Time // when a holder last left it to another
 	renewed  time.Time // when a holder of its last was
-	slow     bool      // since one left it to a second, each holder has kept it for longer than briefHold
 
 	pioneer     *txn // the last to have drawn here
 	holders     []*txn

@@ -17,6 +17,7 @@ import (
 //
 //	ticket|hold|commit|claim|free|approach NAME [rows=(..)] [leaves=N] [ids more late reader last sole ticketed further patient]
 //	roam NAME      all rows are of one table
+//	locked NAME    a holder has its rows in the store
 //	end NAME
 //	run N          batch N asks for its turn, and when it has that, commits if the store lets it
 //	turn N         it only asks
@@ -66,6 +67,8 @@ func (s *story) play(t *testing.T, d *datadriven.TestData) string {
 		_, _ = fmt.Sscan(subject, &number)
 	}
 	switch d.Cmd {
+	case "locked":
+		s.Locked(s.id(subject))
 	case "end":
 		s.End(s.now, s.id(subject))
 	case "run", "turn":

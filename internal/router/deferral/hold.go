@@ -231,6 +231,7 @@ func (d *Deferral) EndTurn(r *state.Request, tag string, err error) error {
 		return d.unlessOutread(err)
 	}
 	d.endContainedWrite(r, tag)
+	d.reportLocked()
 	if d.noteLocks(r, tag); r.MayWrite && d.holds() && d.rivals > 0 { // it may have been the last
 		d.Tx.StartBarriersToCommit()
 	}
@@ -244,6 +245,13 @@ func (d *Deferral) EndTurn(r *state.Request, tag string, err error) error {
 		d.footing.locked = append(d.footing.locked, u.rows...)
 	}
 	return nil
+}
+
+// reportLocked follows a statement that may have locked the transaction's first hot rows. Nobody waits in the store for a guest.
+func (d *Deferral) reportLocked() {
+	if d.holds() && !d.guest {
+		d.queue.Locked()
+	}
 }
 
 // holdSole waits until the transaction has an update's rows to itself, without locking them.

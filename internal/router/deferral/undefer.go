@@ -195,6 +195,9 @@ func (d *Deferral) lockAndRun() error {
 		}
 	}
 	err := d.runDeferred(locked)
+	if err == nil {
+		d.reportLocked()
+	}
 	if err == nil && !d.committing && slices.ContainsFunc(locked, (*deferred).misses) { // PostgreSQL has locked no such row
 		d.giveBack()
 	}
