@@ -32,6 +32,7 @@ const (
 	OptimisticReads                   // a read by key does not ask the store to vouch for its row, in place of the barrier
 	ListedReads                       // a read waits for its barrier, and does not take the listing along
 	InsertsAhead                      // an insert waits for the barrier, even if its transaction has written its parents
+	UpdatesAhead                      // a holder's update by key waits for the barrier
 	OptimisticJoins                   // a join by key does not try two passes, in place of a cut; nor can it be tallied
 	Tallies                           // a join takes a cut, and does not compare the stores' counts
 	SharedJoins                       // each join has its own transactions; nor can it be tallied
@@ -48,7 +49,7 @@ const (
 
 var names = []string{
 	"plain_program", "kept_plans", "pipelined_reads", "pipelined_writes", "shared_reads", "optimistic_reads", "listed_reads", "inserts_ahead",
-	"optimistic_joins", "tallies", "shared_joins", "local_settings", "deferral", "copied_rehearsals", "branches", "guests", "inserts_with_commit",
+	"updates_ahead", "optimistic_joins", "tallies", "shared_joins", "local_settings", "deferral", "copied_rehearsals", "branches", "guests", "inserts_with_commit",
 	"reads_with_flush",
 }
 

@@ -30,6 +30,7 @@ type Request struct {
 	Notes    []Note       // that it has found under its locks
 	Traces   []Traced     // likewise
 	Stays    []queue.Stay // of End
+	Decided  *xact.ID     // likewise: see LeaveDecided
 	Origin   Ref
 	Tables   []Ref     // Specs by which the rows can be looked at
 	Draws    []Draw    // of a ticket, or of its turn to draw

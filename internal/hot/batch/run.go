@@ -65,6 +65,8 @@ type run struct {
 	awaitTurn func() error
 	ended     chan struct{} // closed once it can lock no more rows
 	turn      queue.Turn
+	hasTurn   bool            // is the queue's goroutine's
+	guests    []xact.ID       // and so are these until then; see noteDecided
 	known     map[Noted]int64 // the notes that the queue had heeded when it began
 	reported  bool
 	cause     error // why it was not decided
@@ -378,7 +380,8 @@ func (r *run) prepareAndDecide(barriers []func(context.Context) error) error {
 			}
 		}
 		if sh != r.decider {
-			participants = append(participants, xact.Participant{Store: sh.at, Conn: sh, Wrote: sh.wrote, Release: sh.release, Follows: func() []xact.ID { return r.order.follows(place, sh.at) }})
+			follows := func() []xact.ID { return append(r.followGuests(place, sh.at), r.order.follows(place, sh.at)...) }
+			participants = append(participants, xact.Participant{Store: sh.at, Conn: sh, Wrote: sh.wrote, Release: sh.release, Follows: follows})
 			place.prepared = append(place.prepared, sh.at)
 		}
 	}
@@ -386,6 +389,9 @@ func (r *run) prepareAndDecide(barriers []func(context.Context) error) error {
 		r.cause = checks.Wait()
 		if r.lap("prepare"); r.cause == nil {
 			r.cause = r.awaitTurn()
+		}
+		if r.cause == nil {
+			r.cause = r.awaitGuests()
 		}
 		if r.cause == nil {
 			r.cause = r.confirmReads()

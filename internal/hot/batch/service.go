@@ -322,6 +322,9 @@ func (s *Service) end(now time.Time, c *call) {
 		s.abandoned.Add(c.Txn, struct{}{})
 	}
 	delete(s.callers[c.caller], c.Txn)
+	if c.Decided != nil {
+		s.noteDecided(*c.Decided)
+	}
 	s.takeStays(now, c)
 	s.queue.End(now, c.Txn)
 }
@@ -371,6 +374,7 @@ func (s *Service) perform(action queue.Action) {
 		s.forgetDeparted(s.Picture())
 	case queue.Turn:
 		if r := s.runs[a.Batch]; r != nil { // it may have failed since the turn was given
+			r.hasTurn = true
 			r.turns <- a
 		}
 	}

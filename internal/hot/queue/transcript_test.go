@@ -15,9 +15,9 @@ import (
 
 // TestTranscripts plays the stories in testdata. Each command is followed by all that the queue then does.
 //
-//	ticket|hold|commit|claim|free|approach NAME [rows=(..)] [leaves=N] [ids more late reader last sole ticketed further patient]
+//	ticket|hold|commit|claim|free|approach NAME [rows=(..)] [leaves=N] [ids more late reader last sole ticketed further patient slow]
 //	roam NAME      all rows are of one table
-//	locked NAME    a holder has its rows in the store
+//	locked NAME    a slow holder has its rows in the store, as any other does at its grant
 //	end NAME
 //	run N          batch N asks for its turn, and when it has that, commits if the store lets it
 //	turn N         it only asks
@@ -28,7 +28,7 @@ import (
 //	wait DURATION
 func TestTranscripts(t *testing.T) {
 	datadriven.Walk(t, "testdata", func(t *testing.T, path string) {
-		s := &story{Queue: queue.New(), now: time.Unix(1e9, 0), store: map[string]queue.Sighting{}, rows: map[queue.ID][]string{}, running: map[*queue.Batch]bool{}}
+		s := &story{Queue: queue.New(), now: time.Unix(1e9, 0), store: map[string]queue.Sighting{}, rows: map[queue.ID][]string{}, running: map[*queue.Batch]bool{}, slow: map[queue.ID]bool{}}
 		datadriven.RunTest(t, path, s.play)
 	})
 }
@@ -41,6 +41,7 @@ type story struct {
 	rows    map[queue.ID][]string
 	batches []*queue.Batch
 	running map[*queue.Batch]bool
+	slow    map[queue.ID]bool
 	out     strings.Builder
 }
 
@@ -131,7 +132,7 @@ func (s *story) ask(t *testing.T, d *datadriven.TestData, id queue.ID) {
 	if d.HasArg("leaves") {
 		r.Leaves = []uint32{version(t, d, "leaves")}
 	}
-	s.rows[id] = r.Rows
+	s.rows[id], s.slow[id] = r.Rows, d.HasArg("slow")
 	s.Ask(s.now, id, r)
 }
 
@@ -140,6 +141,9 @@ func (s *story) number(b *queue.Batch) int { return slices.Index(s.batches, b) +
 func (s *story) perform(action queue.Action) {
 	switch a := action.(type) {
 	case queue.Answer:
+		if !s.slow[a.ID] {
+			s.Locked(a.ID)
+		}
 		if a.Versions == nil {
 			s.say("%s: %s", s.names[a.ID], verdicts[a.Verdict])
 		} else {

@@ -248,6 +248,21 @@ func (s *Statement) Rows(store string, q *wire.Query) (names []string, exact boo
 	return names, exact && names != nil
 }
 
+// PicksOne says whether one execution of an update can read and change no row but the one that has certain values of a unique key.
+// Its stored functions are left to the caller.
+func (s *Statement) PicksOne(q *wire.Query) bool {
+	if s.Kind != Update || len(s.picks) != 1 || s.tree.GetUpdateStmt().GetFromClause() != nil || analyze.Find[*pg.SubLink](s.tree) != nil ||
+		s.Table.RowSecurity || s.Table.HasRules || len(s.Table.Children) > 0 && s.Table.Kind != catalog.PartitionedTable {
+		return false
+	}
+	for i, param := range s.picks[0] {
+		if _, exact := paramText(q, param, baseOID(s.key[i])); !exact || s.key[i].Collation != "" {
+			return false
+		}
+	}
+	return true
+}
+
 // paramText returns a parameter that is compared with a column, spelt as Text spells the column's values.
 func paramText(q *wire.Query, i int, column uint32) (string, bool) {
 	value, declared := q.Params[i], uint32(0)

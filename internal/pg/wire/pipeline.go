@@ -131,8 +131,8 @@ func (c *Conn) QueueAll(queries []Query, into *Results) {
 	}
 }
 
-// QueueSilent adds a query that is run for its effect, and whose notices go to the sink.
-func (c *Conn) QueueSilent(q *Query) { c.queue(silent, q, Portal{}, nil) }
+// QueueSilent adds a query that is run for its effect, and whose notices go to the sink. Its result goes to the Handler that To has given it, if any.
+func (c *Conn) QueueSilent(q *Query) { c.queue(silent, q, Portal{}, q.handler) }
 
 // QueueInto is QueueSilent for a query whose answer is wanted as soon as it arrives. That has no tag until it is whole.
 func (c *Conn) QueueInto(q *Query, answer *Result) {

@@ -67,13 +67,9 @@ func (d *Deferral) holdAsGuest(at *store.Store, t *template, p *analyze.Plan, ro
 	guestsTotal.WithLabelValues(spec.Table).Inc()
 	participant := d.Tx.Participant(at)
 	participant.Locker = true
-	return d.queue.LockAsGuest(d.Token(), spec, rows, reply.Lockers, func(q wire.Query) (wire.Result, error) {
-		results, err := d.Tx.Exec(participant, txn.EnterQuery(spec.Group), q)
-		if err != nil {
-			return wire.Result{}, err
-		}
-		return results[1], nil
-	})
+	participant.Owe(txn.EnterQuery(spec.Group))
+	participant.Owe(d.queue.LockAsGuest(d.Token(), spec, rows, reply.Lockers)) // in the statement's own flight
+	return nil
 }
 
 // specOfGuest returns nil unless the transaction can lock a statement's rows ahead of that, and meet no other error than it would.

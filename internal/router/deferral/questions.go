@@ -5,6 +5,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"cleave/internal/commit/xact"
+	"cleave/internal/hot/shape"
 	"cleave/internal/router/state"
 	"cleave/internal/sql/catalog"
 	"cleave/internal/store"
@@ -36,6 +38,14 @@ func (d *Deferral) Wants(r *state.Request) bool {
 	defer func() { d.use = present }()
 	d.use = hotUse{}
 	return d.guest || d.beforeDraws(r.Plan) != nil || d.studyHotUse(r)
+}
+
+// UpdatesOneRow says whether a statement is a holder's update of one row, in a table that is not hot, and reads no other row but by a volatile function.
+func (d *Deferral) UpdatesOneRow(r *state.Request) bool {
+	u := &d.use
+	mayRead := func(f *catalog.Function) bool { return !f.Builtin && !f.Volatile } // unseen by the plan's Rereads
+	return d.holds() && r == d.running && u.template != nil && u.Kind == shape.Update && !d.hasQueue(u.Table) && u.PicksOne(&u.query) &&
+		!slices.ContainsFunc(r.Stored, func(name string) bool { return slices.ContainsFunc(d.Tx.View.Catalog.FunctionsNamed(name), mayRead) })
 }
 
 // ObstacleOf says why a statement was not deferred, if that was tried.
@@ -89,11 +99,13 @@ func (d *Deferral) UpdatedTables() []string {
 	return tables[max(slices.IndexFunc(tables, d.hot.heat.Hot), 0):]
 }
 
-// LeaveQueue hands on the rows that the queue has granted, once the commit is decided. A guest stays until that is finished,
-// since the next batch has passed its barriers already.
-func (d *Deferral) LeaveQueue() {
+// LeaveQueue hands on the rows that the queue has granted, once the decider has answered. A guest stays if that was with an error,
+// or if a prepared participant has its rows.
+func (d *Deferral) LeaveQueue(id xact.ID, err error) {
 	if !d.guest {
 		d.queue.End()
+	} else if err == nil && !slices.ContainsFunc(d.visited, func(at *store.Store) bool { return at.Name != id.Decider }) {
+		d.queue.LeaveDecided(id)
 	}
 }
 

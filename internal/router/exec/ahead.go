@@ -5,36 +5,59 @@ import (
 	"cleave/internal/pg/wire"
 	"cleave/internal/router/state"
 	"cleave/internal/router/txn"
+	"cleave/internal/sql/analyze"
 )
 
+// Two kinds of write run ahead of the barrier, under a savepoint, and run again after it if they may have missed a commit.
+//
 // An insert that reads nothing needs the barrier only so that its foreign keys find a parent which another transaction
 // is still committing. When its own transaction has written the parents' table, the parent is nearly always its own.
-// So it runs ahead of the barrier, under a savepoint, and runs again after it if a key is refused.
+//
+// An update of one row by a unique key waits in the store for any participant that has changed that row, and then takes the newest version.
+// So if it finds its row and succeeds, the barrier would have changed nothing.
 
-func (x *Executor) runAhead(p *txn.Participant, r *state.Request) (string, error) {
-	release := wire.Query{SQL: "RELEASE cleave_ahead"}
+var (
+	beforeAhead = wire.Query{SQL: "SAVEPOINT cleave_ahead"}
+	keepAhead   = wire.Query{SQL: "RELEASE cleave_ahead"}
+	undoAhead   = wire.Query{SQL: "ROLLBACK TO cleave_ahead"}
+)
+
+func (x *Executor) runAhead(p *txn.Participant, r *state.Request) (tag string, err error) {
+	if r.Kind == analyze.Update {
+		p.RetireBarrier()
+	}
 	x.Tx.StartBarrier(p)
 	x.NoteUse(p, r)
 	x.conns.Of(p).ranAhead++
-	p.Owe(wire.Query{SQL: "SAVEPOINT cleave_ahead"})
+	p.Owe(beforeAhead)
 	start := x.Out.Mark()
-	tag, err := x.RunInside(p, r)
-	if err == nil {
-		p.Owe(release)
-	}
-	if sqlstate.Of(err) != sqlstate.ForeignKeyViolation {
+	x.Out.Provide(func() (bool, error) { return r.Kind == analyze.Insert, nil }) // an update's notices and row wait for its outcome
+	tag, err = x.RunInside(p, r)
+	if err = x.Out.Settle(true, err); !mayHaveMissed(r, tag, err) || !p.Begun() {
+		if err == nil {
+			p.Owe(keepAhead)
+		}
 		return tag, err
 	}
 	if !x.Out.Retract(start) {
-		return "", sqlstate.Errorf(sqlstate.Retry, "could not serialize access due to a concurrent commit")
+		return "", errMissedCommit
 	}
-	if _, err := x.Tx.Exec(p, wire.Query{SQL: "ROLLBACK TO cleave_ahead"}, release); err != nil {
+	if err := x.Tx.RollBackTo(p, undoAhead); err != nil {
 		return "", err
 	}
+	p.Owe(keepAhead)
 	x.Clock.Undone(p)
 	x.Keys.ForgetParents()
 	if err := x.Tx.AwaitBarrier(p, r.Plan); err != nil {
 		return "", err
 	}
 	return x.RunInside(p, r)
+}
+
+func mayHaveMissed(r *state.Request, tag string, err error) bool {
+	code := sqlstate.Of(err)
+	if r.Kind == analyze.Insert {
+		return code == sqlstate.ForeignKeyViolation
+	}
+	return err == nil && tag != "UPDATE 1" || txn.MayComeOfRows(code) && code != sqlstate.LockNotAvailable && !txn.IsLost(err) && !wire.IsStalePlan(err)
 }

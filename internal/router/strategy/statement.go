@@ -81,6 +81,7 @@ type Request struct {
 	RowLimit  bool
 	Portal    bool // it leaves one open in its store
 	Rewritten bool
+	OneRow    bool // it is a holder's update that can read and change no row but one, which a unique key names
 	Temporary bool // it names a temporary relation that may have a rule, which no catalog shows
 }
 
@@ -166,6 +167,8 @@ func (s *Statement) inOneStore() (Strategy, Reason) {
 	switch {
 	case s.mayRunAhead() && !s.Off.Has(shortcut.InsertsAhead):
 		return Ahead, "it reads only parents, whose table its transaction has written"
+	case s.mayUpdateAhead() && !s.Off.Has(shortcut.UpdatesAhead):
+		return Ahead, "it updates one row by its key, and others wait for its transaction"
 	case s.mayTry(OnStandby) && s.mayUseStandby():
 		return OnStandby, "it only reads, and its session asks for a standby"
 	case s.mayTry(PipelinedReads) && s.mayPipeline() && !s.Deferring && !s.RowLimit && !s.Rewritten && PlainRead(s.Plan):
@@ -219,6 +222,13 @@ func (s *Statement) mayRunAhead() bool {
 	}
 	parents := txn.CrossedReads(s.Home.State, s.Plan)
 	return len(parents) > 0 && !slices.ContainsFunc(parents, func(table string) bool { return !slices.Contains(s.Home.Wrote, table) })
+}
+
+func (s *Statement) mayUpdateAhead() bool {
+	return s.OneRow && !s.Alone && s.Only(ahead) && !s.State.Any() && len(s.Writes) == 1 && slices.Equal(s.Reads, s.Writes) && len(s.Changes) == 1 &&
+		len(s.Rereads)+len(s.Actions)+len(s.Sequences) == 0 && !removesParents(s.Changes[0]) && !HasDeferrable(s.Writes[0]) &&
+		s.Home.Savepoints < maxAhead && !s.RowLimit && !s.Portal && !s.KeepsSnapshot && !s.ChangedSchema &&
+		s.Home.State != nil && !xact.SchemaCrossed(s.Home.State) && len(txn.CrossedReads(s.Home.State, s.Plan)) > 0
 }
 
 // mustWait says whether an insert can read more than its keys' parents, or looks for those only at the commit.

@@ -225,14 +225,14 @@ func (tx *Tx) AwaitStandbys(p *Participant) error {
 
 // CommitAcross commits the voters in two phases. Updated lists the tables whose rows the transaction has updated by key, in
 // order. Decided is called as soon as the decider has let go of its rows.
-func (tx *Tx) CommitAcross(voters []*Participant, updated []string, decided func()) error {
+func (tx *Tx) CommitAcross(voters []*Participant, updated []string, decided func(xact.ID, error)) error {
 	decider := chooseDecider(voters, updated)
 	prepared := slices.DeleteFunc(slices.Clone(voters), func(p *Participant) bool { return p == decider })
 	awaitReaders := func() {}
 	defer func() { awaitReaders() }()
 	return tx.commitWith(prepared, decider, func(_ context.Context, id xact.ID) error {
 		err := tx.sendCommit(decider, tx.cluster.committer.Decide(id))
-		if decided(); err == nil { // the readers' table locks had to outlast the decision
+		if decided(id, err); err == nil { // the readers' table locks had to outlast the decision
 			awaitReaders = tx.EndReaders(voters)
 		}
 		return err

@@ -57,7 +57,7 @@ type Action string
 const (
 	Kill  Action = "kill"
 	Pause Action = "pause"
-	Wait  Action = "wait" // for a command, whose other goroutines keep its leases
+	Wait  Action = "wait" // its other goroutines go on, and keep its leases
 )
 
 // Trap is an armed crash point. It catches the first process that gets there.
@@ -103,7 +103,7 @@ func (trap *Trap) Wait() string {
 		}
 	}
 	require.Eventually(c.t, func() bool {
-		return name == "" || c.Dev.PID(name) != pid || trap.action == Pause && c.Dev.Paused(name)
+		return name == "" || trap.action == Wait || c.Dev.PID(name) != pid || trap.action == Pause && c.Dev.Paused(name)
 	}, Timeout, time.Millisecond)
 	return name
 }

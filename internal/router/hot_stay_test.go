@@ -1,0 +1,123 @@
+package router_test
+
+import (
+	"context"
+	"fmt"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/jackc/pgx/v5"
+	"github.com/stretchr/testify/require"
+
+	"cleave/internal/pg/sqlstate"
+	"cleave/internal/testkit/clustertest"
+	"cleave/internal/testkit/pgtest"
+)
+
+// keepHot has clients lock one row in turn, in transactions of one store, until the test ends.
+func keepHot(t *testing.T, c *clustertest.Cluster, router int, lock string) {
+	t.Helper()
+	ctx, stop := context.WithCancel(t.Context())
+	var clients sync.WaitGroup
+	for range 5 {
+		conn := c.Connect(router)
+		clients.Go(func() {
+			for ctx.Err() == nil {
+				for _, sql := range []string{`BEGIN`, lock, `COMMIT`} {
+					_, _ = conn.Exec(context.Background(), sql)
+					time.Sleep(10 * time.Millisecond)
+				}
+			}
+		})
+	}
+	t.Cleanup(func() { stop(); clients.Wait() })
+}
+
+func TestHoldersUpdateByKeyWaitsForNoBarrierAndMissesNothing(t *testing.T) {
+	w := startWindows(t, 1, 16)
+	runAll(t, w.writer, `CREATE TABLE keyed (id int PRIMARY KEY, n int CHECK (n >= 0)); INSERT INTO keyed SELECT i, 0 FROM generate_series(1, 9) i`,
+		`INSERT INTO seen VALUES (100), (101)`)
+	keepHot(t, w.Cluster, 1, `SELECT FROM seen WHERE n = 100 FOR UPDATE`)
+	holder := w.Connect(1)
+	hold := func() { runAll(t, holder, `BEGIN`, `SELECT FROM seen WHERE n = 101 FOR UPDATE`) }
+	waits := func() int { return w.Metric("router-2", `cleave_barrier_wait_seconds_count`) }
+	for i, test := range []struct{ change, update, want string }{
+		{`UPDATE keyed SET n = 5 WHERE id = 1`, `SET n = n + 1 WHERE id = 1`, "[6]"},
+		{`INSERT INTO keyed VALUES (10, 5)`, `SET n = n + 1 WHERE id = 10`, "[6]"},
+		{`DELETE FROM keyed WHERE id = 2`, `SET n = n + 1 WHERE id = 2`, "[]"},
+		{`DELETE FROM keyed WHERE id = 3; INSERT INTO keyed VALUES (3, 5)`, `SET n = n + 1 WHERE id = 3`, "[6]"},
+		{`UPDATE keyed SET n = 5 WHERE id = 4`, `SET n = n + 1 WHERE id = 4 AND n = 5`, "[6]"},
+		{`UPDATE keyed SET n = 5 WHERE id = 5`, `SET n = n - 1 WHERE id = 5`, "[4]"},
+		{`UPDATE keyed SET n = 5 WHERE id = 6`, `SET n = n - 6 WHERE id = 6`, sqlstate.CheckViolation},
+		{`UPDATE keyed SET n = 5 WHERE id = 7`, `SET n = (SELECT n FROM keyed WHERE id = 7) WHERE id = 8`, "[5]"},
+	} {
+		runAll(t, w.writer, `BEGIN`, test.change, fmt.Sprintf(`INSERT INTO seen SELECT %d FROM pg_notify('decider', '')`, -1-i))
+		trap := w.Arm("commit/decided", clustertest.Pause)
+		done := start(w.writer, `COMMIT`)
+		require.Equal(t, "router-1", trap.Wait())
+		hold()
+		rows, _ := holder.Query(t.Context(), `UPDATE keyed `+test.update+` RETURNING n`, pgx.QueryExecModeSimpleProtocol)
+		found, err := pgx.CollectRows(rows, pgx.RowTo[int])
+		if err != nil {
+			require.Equal(t, test.want, sqlstate.Of(err), test.update)
+		} else {
+			require.Equal(t, test.want, fmt.Sprint(found), test.update)
+		}
+		runAll(t, holder, `ROLLBACK`)
+		w.Resume("router-1")
+		require.NoError(t, <-done)
+
+		require.Eventually(t, func() bool { // once the table is hot
+			hold()
+			defer runAll(t, holder, `ROLLBACK`)
+			before := waits()
+			runAll(t, holder, `UPDATE keyed SET n = n + 1 WHERE id = 9`)
+			return waits() == before
+		}, 10*time.Second, time.Millisecond, "a holder's update of a quiet row waits for a barrier")
+	}
+}
+
+// The guest's router stands still after its decision. An order's batch, which has passed its barrier by then, must neither wait for it nor show first.
+func TestGuestLeavesAtItsDecisionAndStillShowsFirst(t *testing.T) {
+	h := startHotShop(t)
+	h.exec(`CREATE TABLE notes (id int PRIMARY KEY, n int); INSERT INTO notes VALUES (1, 0)`)
+	clerk, shopper, direct := h.Connect(0), h.Connect(0), pgtest.Connect(t, h.StoreDSN("shared"))
+	guests := func() int { return h.metric(`cleave_hot_guests_total\{table="public.stock"\}`) }
+	amend := func() (asGuest bool) {
+		before := guests()
+		runAll(t, clerk, `BEGIN`, `UPDATE notes SET n = n + (SELECT 1)`, `UPDATE stock SET available = available + 1 WHERE id = 1 RETURNING available`)
+		return guests() > before
+	}
+	require.Eventually(t, func() bool {
+		defer runAll(t, clerk, `COMMIT`)
+		return amend()
+	}, time.Minute, time.Millisecond)
+	h.stopHeating()
+
+	// The first insert is known to lead to the hot row, and goes in the batch. The other runs at once.
+	for _, insert := range []string{order, `INSERT INTO orders (product) SELECT $1::int`, order} {
+		_, err := buy(t.Context(), shopper, 0, 1, 0)
+		require.NoError(t, err)
+		notes := number(t, direct, `SELECT n FROM notes`)
+		runAll(t, shopper, `BEGIN`)
+		_, err = shopper.Exec(t.Context(), insert, 1)
+		require.NoError(t, err)
+		runAll(t, shopper, `UPDATE stock SET available = available - 1 WHERE id = 1`)
+		if !amend() { // on a slow machine
+			runAll(t, clerk, `COMMIT`)
+			runAll(t, shopper, `COMMIT`)
+			continue
+		}
+		placed := start(shopper, `COMMIT`)
+		for began := time.Now(); number(t, direct, `SELECT count(*) FROM pg_prepared_xacts`) == 0 && time.Since(began) < time.Second; {
+			time.Sleep(time.Millisecond)
+		}
+		trap := h.Arm("commit/decided", clustertest.Wait)
+		amended := start(clerk, `COMMIT`)
+		require.NoError(t, <-placed)
+		require.Equal(t, notes+1, number(t, direct, `SELECT n FROM notes`))
+		trap.Wait()
+		require.NoError(t, trap.Release(amended))
+	}
+}
