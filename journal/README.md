@@ -95,6 +95,7 @@ One entry for each design decision: the problem, the options with their numbers,
 | [blind-deferral](blind-deferral.md) | Why is a write deferred only while its transaction reads nothing? |
 | [branches](branches.md) | How does an update stay deferred across real inserts, reads and savepoints? |
 | [habits](habits.md) | How is a checkout batched whose inserts have triggers, policies and functions? |
+| [merged-feeds](merged-feeds.md) | How is a published table batched? |
 | [bounds](bounds.md) | How is an id shown with no replicated write, and never given twice? |
 | [tickets](tickets.md) | Does the queue of hot rows keep an update a mutex? |
 | [outsiders](outsiders.md) | How is a direct client's lock on a hot row told from a foreign key's check? |

@@ -5,12 +5,14 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"regexp"
+	"slices"
 	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"cleave/internal/base/config"
 	"cleave/internal/base/shortcut"
 	"cleave/internal/testkit/clustertest"
 )
@@ -229,7 +231,13 @@ func TestSchemasGetOnePostgreSQLsAnswers(t *testing.T) {
 		d.split, d.off = s.seed%2 == 0 && !d.hasFeed(), s.off
 		designs = append(designs, d)
 	}
-	cluster := clustertest.Start(t, clustertest.Options{Stores: []string{"shared", "east"}, Routers: 1, Settings: map[string]string{"wal_level": "logical"}})
+	random := rand.New(rand.NewPCG(*firstSeed, 0))
+	published := quirks[slices.IndexFunc(quirks, func(q quirk) bool { return q.name == "publication" })]
+	designs = append(designs, newDesign("merged", random, 15, quirks[0], published))
+	cluster := clustertest.Start(t, clustertest.Options{
+		Stores: []string{"shared", "east"}, Routers: 1, Settings: map[string]string{"wal_level": "logical"},
+		Edit: func(c *config.Cluster) { c.HotRows.MergeInFeeds = []string{"merged*"} },
+	})
 	execute(t, cluster.DSN(0), rolesSQL)
 	plain := newPlain(t, 1, nil)[0].dsns[0]
 	for _, d := range designs {

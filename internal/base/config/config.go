@@ -94,6 +94,8 @@ type Control struct {
 // HotRows governs the deferring of updates to contended counter rows.
 type HotRows struct {
 	Off []string `yaml:"off,omitempty"` // tables, with or without their schema, whose statements always run at once
+
+	MergeInFeeds []string `yaml:"merge_in_feeds,omitempty"` // patterns for the published tables whose readers may get several transactions as one
 }
 
 // Pool limits a router's connections to each store, for each user.

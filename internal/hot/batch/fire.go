@@ -69,7 +69,7 @@ func (sh *share) fireSteps() {
 				sh.add(wire.Text(`SELECT cleave.let_triggers_fire($1)`, sh.Token()), nil)
 			}
 			sh.actAs(m, spec.Firing(), step.Inputs, given)
-			sh.addFiring(m, spec.Firing(), step.query(spec), func(r wire.Result) { sh.takeFired(step, r) })
+			sh.addFiring(m, spec.Firing(), step.query(spec), func(r wire.Result) { sh.takeStep(step, r) })
 		}
 	}
 	if given != nil {
@@ -134,7 +134,7 @@ func StepSQL(spec *shape.Spec, told Told) string {
 		pairs = append(pairs, shape.ColumnName(f.Number), fmt.Sprintf("(t.%s::%s)", f.Quoted, f.Type))
 	}
 	spell := strings.NewReplacer(pairs...).Replace
-	for _, quoted := range change.Firing.Named {
+	for _, quoted := range change.Named() {
 		value := "t." + quoted
 		if i := slices.IndexFunc(change.Image, func(f shape.Field) bool { return f.Quoted == quoted && change.Sets[f.Number] != "" }); i >= 0 {
 			value = spell(change.Sets[change.Image[i].Number])
@@ -155,14 +155,14 @@ func StepSQL(spec *shape.Spec, told Told) string {
 		test = fmt.Sprintf("CASE WHEN %s THEN CASE WHEN %s THEN true ELSE cleave.fail('%s', 'an update changes a key or fails a check', '') END END", test, change.Passes, errSpoilt.Code)
 		returning = " RETURNING " + strings.Join(returned, ", ")
 	}
-	if at := change.Firing.Time; at >= 0 {
-		test = fmt.Sprintf("CASE WHEN cleave.set_step_time(%s) IS NOT NULL THEN %s END", shape.InputName(at), test)
+	if f := change.Firing; f != nil && f.Time >= 0 {
+		test = fmt.Sprintf("CASE WHEN cleave.set_step_time(%s) IS NOT NULL THEN %s END", shape.InputName(f.Time), test)
 	}
 	return fmt.Sprintf("UPDATE %s t SET %s WHERE %s AND (true OR %s) AND %s%s",
 		spec.Table, strings.Join(sets, ", "), strings.Join(found, " AND "), strings.Join(typed, " OR "), spell(test), returning)
 }
 
-func (sh *share) takeFired(step foldStep, r wire.Result) {
+func (sh *share) takeStep(step foldStep, r wire.Result) {
 	result := Result{Matched: r.Tag == "UPDATE 1"}
 	for _, row := range r.Rows {
 		result.Values = append(result.Values, row[1:]...)

@@ -141,6 +141,7 @@ type Step struct {
 	Inputs  [][]byte
 	Columns int // of its table, at its rehearsal
 	Told    Told
+	After   int // so many of the transaction's Inserts came before it
 }
 
 // Told is what a client knows of a step.

@@ -170,8 +170,12 @@ func (sh *share) checkDisturbances(r wire.Result) {
 
 var copyLine = regexp.MustCompile(`^COPY .*?, line (\d+)`)
 
-// copyRows adds the inserts to the pipeline. A replica checks no foreign key, so their order does not matter.
+// copyRows adds the inserts to the pipeline, but for those that must wait for the updates. A replica checks no foreign key, so
+// their order matters only to a feed.
 func (sh *share) copyRows() {
+	if !sh.updatesPublished() {
+		sh.writePublished()
+	}
 	type load struct {
 		data   wire.CopyData
 		owners []*member
@@ -180,7 +184,7 @@ func (sh *share) copyRows() {
 	for _, m := range sh.members {
 		for _, row := range m.Deferred.Inserts {
 			spec := m.specs[row.Spec]
-			if spec.Store != sh.at.Name {
+			if spec.Store != sh.at.Name || spec.Published {
 				continue
 			}
 			if bySpec[spec] == nil {
@@ -276,7 +280,7 @@ func (sh *share) updateRows() {
 	}
 	sh.add(checkBatch, nil)
 	for _, f := range sh.folds {
-		if f.specs[0].Firing() != nil {
+		if f.specs[0].Firing() != nil || f.specs[0].Published {
 			continue
 		}
 		q, steps := f.query()
@@ -300,6 +304,9 @@ func (sh *share) updateRows() {
 				}
 			}
 		})
+	}
+	if sh.updatesPublished() {
+		sh.writePublished()
 	}
 	sh.fireSteps()
 	sh.add(checkBatch, nil)

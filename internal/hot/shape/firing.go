@@ -78,6 +78,8 @@ func (w *splitter) fire(p *Probe, set []int, source Source, allowed string) stri
 	}
 	ts.block(early && late && p.picks != 1, "it has several rows, and triggers both before and after them") // a batch takes one at a time
 	ts.block(ts.query.SortedIDs, "a trigger makes an id that sorts by the clock")
+	// A batch fires triggers only after all its other writes.
+	ts.block(w.table.Published || slices.ContainsFunc(ts.Logs, func(log *Table) bool { return log.Published }), "it fires a trigger, and writes a published table")
 	ts.keepApart(p)
 	ts.block(w.catalog.HasHiddenCode(), errHidden) // no store shows the trees of a function that it has not run
 	time := w.plan.Time

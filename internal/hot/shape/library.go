@@ -36,6 +36,7 @@ type Library struct {
 	stores       *store.Set
 	barrier      *barrier.Barrier
 	coordinators *rpc.Client
+	merged       []string // see config.HotRows.MergeInFeeds
 	texts        *lru.Cache[Edition, []byte]
 	reading      singleflight.Group
 	turns        store.ByStore[chan struct{}] // see Consult
@@ -55,8 +56,8 @@ type enquiry struct {
 }
 
 // NewLibrary returns an empty one.
-func NewLibrary(stores *store.Set, b *barrier.Barrier, coordinators *rpc.Client) *Library {
-	l := &Library{stores: stores, barrier: b, coordinators: coordinators}
+func NewLibrary(stores *store.Set, b *barrier.Barrier, coordinators *rpc.Client, merged []string) *Library {
+	l := &Library{stores: stores, barrier: b, coordinators: coordinators, merged: merged}
 	l.texts, _ = lru.New[Edition, []byte](libraryLimit)
 	l.turns.Init = func(_ *store.Store, turn *chan struct{}) { *turn = make(chan struct{}, 1) }
 	return l
@@ -80,7 +81,7 @@ func (l *Library) Table(rel *catalog.Relation, e Edition, anew bool) (*Table, er
 	if err != nil {
 		return nil, fmt.Errorf("read the definition of %s: %w", rel, err)
 	}
-	return decodeTable(text, rel, e.Store)
+	return decodeTable(text, rel, e.Store, rel.Matches(l.merged))
 }
 
 // Busiest names the tables that a store has written most.

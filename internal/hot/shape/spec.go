@@ -28,6 +28,7 @@ type Target struct {
 	Group        int
 	Width        int // the number of the last column that Digest covers
 	Digest       string
+	Published    bool // so a batch must write its rows one by one, in the order of their statements
 }
 
 // Reference is a foreign key of an inserted row.
@@ -51,6 +52,19 @@ type Change struct {
 	Returns []int          // column numbers
 	Sums    map[int]string // those of them that are no column of the table, as expressions of the new row
 	Firing  *Firing        // nil if it fires no trigger, or only stamps
+}
+
+// Named returns the columns that a statement of its own must set, quoted.
+func (c *Change) Named() (names []string) {
+	if c.Firing != nil {
+		return c.Firing.Named
+	}
+	for _, f := range c.Image {
+		if c.Sets[f.Number] != "" && !f.Derived {
+			names = append(names, f.Quoted)
+		}
+	}
+	return names
 }
 
 // Firing returns nil unless a batch must fire the statement's triggers.

@@ -44,6 +44,8 @@ type Table struct {
 	Indexes  []Index
 	Triggers []Trigger
 
+	// PublishedWrites is as cleave.published_writes returns it.
+	PublishedWrites string
 	// PlainParents are the tables that it refers to and that run none of the application's code.
 	PlainParents []string
 	// ClosedParents are those that no client may look into for a key's sake: a query of one could run its owner's code, or meet a policy.
@@ -86,12 +88,19 @@ type Index struct {
 // Trigger is one of the application's. Language is empty if its function has settings that could matter.
 type Trigger struct{ Name, Definition, Source, Language string }
 
-// decodeTable takes what tableSQL has returned.
-func decodeTable(text []byte, rel *catalog.Relation, store string) (*Table, error) {
+// ErrPublished is the obstacle that a table's owner can lift.
+const ErrPublished Obstacle = "a table is in a publication, and not under hot_rows.merge_in_feeds"
+
+// decodeTable takes what tableSQL has returned. Merges says that its feeds may get several transactions as one.
+func decodeTable(text []byte, rel *catalog.Relation, store string, merges bool) (*Table, error) {
 	target := Target{Store: store, Table: rel.Qualified, Group: rel.Group}
 	t := &Table{Target: target, Present: target, Relation: rel}
 	if err := json.Unmarshal(text, t); err != nil {
 		return nil, err
+	}
+	t.Published, t.Present.Published = t.PublishedWrites != "", t.PublishedWrites != ""
+	if t.Obstacle == "" && t.Published && !merges {
+		t.Obstacle = ErrPublished
 	}
 	if !slices.EqualFunc(t.Columns, rel.Columns, func(a *Column, b *catalog.Column) bool { return a.Name == b.Name }) {
 		t.Obstacle = "its table is being changed"
@@ -116,7 +125,7 @@ func (t *Table) hasRowKey() bool {
 	})
 }
 
-// IsOutdated says whether a rehearsal has failed because its table has other files than its definition, or has got a feed.
+// IsOutdated says whether a rehearsal has failed because its table has other files than its definition, or is published otherwise.
 func IsOutdated(err error) bool { return sqlstate.Of(err) == "CL031" }
 
 // index returns a column's place, or -1.

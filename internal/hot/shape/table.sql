@@ -14,6 +14,7 @@ SELECT json_build_object(
 'Digest', cleave.table_digest(c.oid, 32767),
 'Present', json_build_object('Width', relnatts, 'Digest', cleave.table_digest(c.oid, relnatts)),
 'Files', cleave.table_files(c.oid),
+'PublishedWrites', cleave.published_writes(c.oid),
 
 -- Its rows are written as a replica writes them, by COPY and by one update for many. So all that it has must be of a kind that is known to allow that.
 'Obstacle', CASE
@@ -21,7 +22,7 @@ SELECT json_build_object(
         OR EXISTS (SELECT FROM family JOIN pg_class p USING (oid) WHERE p.relpersistence <> 'p' OR p.relkind NOT IN ('r', 'p'))
         THEN 'its table is unlogged, foreign, a partition or inherited'
     WHEN relrowsecurity OR EXISTS (SELECT FROM pg_rewrite WHERE ev_class = c.oid) THEN 'its table has row security or rules'
-    WHEN cleave.is_published(c.oid) OR cleave.decodes_all() THEN 'its table has a feed, which must get each transaction as it was made'
+    WHEN cleave.decodes_all() THEN 'its store has a slot that decodes all tables'
     WHEN EXISTS (
         SELECT FROM pg_constraint k WHERE conrelid = ANY (ARRAY(SELECT oid FROM family)) AND (to_jsonb(k) @> '{"conperiod": true}'
             OR NOT (contype IN ('c', 'f', 't') OR contype IN ('p', 'u') AND NOT condeferrable OR contype = 'n' AND convalidated)))
@@ -46,7 +47,7 @@ SELECT json_build_object(
     WHEN EXISTS (SELECT FROM pg_attribute WHERE attrelid = c.oid AND attgenerated NOT IN ('', 's'))
         OR EXISTS (SELECT FROM pg_index JOIN pg_class i ON i.oid = indexrelid WHERE indrelid = c.oid AND i.relam >= 16384)
         OR EXISTS (SELECT FROM pg_depend WHERE refclassid = 'pg_class'::regclass AND refobjid = ANY (ARRAY(SELECT oid FROM family)) AND classid <> ALL (
-            '{pg_attrdef,pg_class,pg_constraint,pg_policy,pg_proc,pg_rewrite,pg_statistic_ext,pg_trigger,pg_type}'::regclass[]))
+            '{pg_attrdef,pg_class,pg_constraint,pg_policy,pg_proc,pg_publication_rel,pg_rewrite,pg_statistic_ext,pg_trigger,pg_type}'::regclass[]))
         THEN 'its table has a virtual column, or something else that is of no listed kind'
     END,
 

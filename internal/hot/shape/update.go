@@ -67,6 +67,7 @@ func (s *Statement) RehearseUpdate(t *Table, paramOIDs []uint32, source Source) 
 	}
 	// PostgreSQL checks such a key at the second update of a row in one transaction.
 	w.block(slices.ContainsFunc(s.Table.ForeignKeys, func(k *catalog.ForeignKey) bool { return !k.Validated }), "its table has a foreign key that is not valid")
+	w.block(t.PublishedWrites == "inserts", "a publication may refuse its update")
 	w.repeats = true
 	from, resolve := w.sources(u)
 	guard := []string{"true"}

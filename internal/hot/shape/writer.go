@@ -408,11 +408,12 @@ func may(privilege, table string) string {
 	return fmt.Sprintf("pg_catalog.has_table_privilege(%s::pg_catalog.regclass, '%s')", literal.Text(table), privilege)
 }
 
-// opens returns the condition that the role has a privilege, and that the table is still stored as it was defined, with no feed.
+// opens returns the condition that the role has a privilege, and that the table is still stored and published as it was defined.
 // Like the statement itself, it cannot pass a lock that shuts writers out.
 func (t *Table) opens(privilege string) string {
-	return fmt.Sprintf("CASE WHEN %s THEN (SELECT cleave.open_table(%s::pg_catalog.regclass, CASE WHEN cleave.was_published(%[2]s::pg_catalog.regclass) THEN '' ELSE %s END)) ELSE false END",
-		may(privilege, t.Table), literal.Text(t.Table), literal.Text(t.Files))
+	return fmt.Sprintf("CASE WHEN %s THEN (SELECT cleave.open_table(%s::pg_catalog.regclass, "+
+		"CASE WHEN cleave.planned_publishing(%[2]s::pg_catalog.regclass) OPERATOR(pg_catalog.=) %s THEN %s ELSE '' END)) ELSE false END",
+		may(privilege, t.Table), literal.Text(t.Table), literal.Text(t.PublishedWrites), literal.Text(t.Files))
 }
 
 // mayWrite also rules out a session in which triggers and foreign keys are off, or that would misread the text of a default or a check.

@@ -20,6 +20,9 @@ var remedies = []struct {
 	{[]string{"could change its outcome", "has handed it back"}, false, "None. This happens only when a row is about to fail the update's test, as in selling out."},
 	{[]string{"being changed", "just moved"}, false, "None. This ends with the schema change or the flip."},
 	{[]string{"not a superuser"}, false, "None in the application. Make cleave's user a superuser in the first store."},
+	{[]string{"merge_in_feeds"}, false, "List the published tables that it writes under hot_rows.merge_in_feeds in the cluster file. They can then be batched, which " +
+		"serves several times as many orders. Their readers get the same events in the same order, but those of several whole transactions in one, with one id and commit time."},
+	{[]string{"a publication may refuse"}, false, "Give the table a replica identity and no partitions, and publish it with no row filter or column list."},
 	{[]string{"not READ COMMITTED"}, false, "Run this transaction as READ COMMITTED, with its test in the update's WHERE."},
 	{[]string{"temporary tables"}, false, "Send it on a session with no temporary table, held cursor or advisory lock."},
 	{[]string{"modes or settings"}, false, "Use UTF8, and change settings only with SET LOCAL, before the first write."},

@@ -84,6 +84,7 @@ func (d *Deferral) TryDefer(r *state.Request) (tag string, err error) {
 		d.RecordStatement(r, "")
 	}
 	if d.use.obstacle = a.obstacle; a.obstacle != "" {
+		d.metFeed = d.metFeed || a.obstacle == shape.ErrPublished
 		slog.Debug("a statement runs at once", "statement", r.Shape, "why", a.obstacle)
 	}
 	return a.tag, nil

@@ -80,6 +80,7 @@ type postponed struct {
 	footing    footing
 	committing bool
 	orphans    bool   // see mayOrphan
+	metFeed    bool   // a statement has run at once only because its table is published
 	metFlip    bool   // the router's backlog counts it
 	broken     error  // an answer has turned out false, which no rollback to a savepoint can mend
 	inside     func() // counts it out of those that a pause waits for; nil until it has passed the router's door

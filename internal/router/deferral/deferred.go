@@ -231,7 +231,7 @@ func (d *Deferral) commitRequest() (r *batch.Request, stores []*store.Store, spe
 			} else if step.Matches {
 				told = batch.Matched
 			}
-			work.Steps = append(work.Steps, batch.Step{Spec: item.script.spec.Ref, Row: step.Row, Inputs: step.Inputs, Columns: step.Columns, Told: told})
+			work.Steps = append(work.Steps, batch.Step{Spec: item.script.spec.Ref, Row: step.Row, Inputs: step.Inputs, Columns: step.Columns, Told: told, After: len(work.Inserts)})
 		}
 	}
 	d.noteFires(&r.Request)

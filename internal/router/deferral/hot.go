@@ -62,7 +62,7 @@ func NewHotRows(r *state.Shared, pools *pool.Pools, coordinators *rpc.Client) *H
 	h.backlog.Few = h.crowd
 	h.heat, h.pause = hot.NewHeat(), hot.NewPause()
 	committer, barrier := h.Transactions.ForBatches()
-	h.library = shape.NewLibrary(h.Stores, barrier, coordinators)
+	h.library = shape.NewLibrary(h.Stores, barrier, coordinators, h.Cluster.HotRows.MergeInFeeds)
 	seeded := func(v *view.View) []*store.Store {
 		return slices.Compact(append([]*store.Store{h.Stores.First()}, v.Seeded...))
 	}

@@ -54,6 +54,9 @@ func (d *Deferral) rehearseAmendment(r *state.Request, at *store.Store, def *sha
 	if d.isLog(u.Table) {
 		return answer{obstacle: errNotOwn}, nil
 	}
+	if def.Published {
+		return answer{obstacle: "it changes its transaction's own row, of which a feed must get both versions"}, nil
+	}
 	sc, obstacle := d.script(u.template, at, "amendment", func(sc *script) (err error) {
 		sc.amendment, err = u.RehearseAmendment(def, sc.paramOIDs, d.sourceFor(u.template, at))
 		return err

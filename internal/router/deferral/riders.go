@@ -90,7 +90,7 @@ func (d *Deferral) tryRiding(r *state.Request) (answer, error) {
 		return answer{}, err
 	}
 	sc, obstacle := d.scriptOfWrite(d.use.template, at)
-	if obstacle != "" || sc.models.Derivation == nil {
+	if obstacle != "" || sc.models.Derivation == nil || sc.insertion.Table.Published { // later updates would overtake it
 		return answer{obstacle: errHolds}, nil
 	}
 	in := sc.insertion

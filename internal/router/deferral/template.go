@@ -284,7 +284,7 @@ func (h *HotRows) source(v *view.View, t *template, at *store.Store, describe fu
 // checkFold has a store parse what a batch would run, with nothing but PostgreSQL's own operators in sight.
 func (h *HotRows) checkFold(t *template, at *store.Store, spec *shape.Spec) error {
 	sql := batch.FoldSQL(spec)
-	if spec.Firing() != nil {
+	if spec.Firing() != nil || spec.Published {
 		sql = batch.StepSQL(spec, batch.Nothing)
 	}
 	_, err := t.ask(sql, func() (*described, error) {

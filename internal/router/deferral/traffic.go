@@ -1,6 +1,8 @@
 package deferral
 
 import (
+	"strings"
+
 	"cleave/internal/hot/shape"
 	"cleave/internal/move/traffic"
 	"cleave/internal/sql/analyze"
@@ -11,7 +13,7 @@ import (
 // recordHolder notes that a statement takes a hot table's rows for its transaction, because of the one under way.
 func (d *Deferral) recordHolder(statement *analyze.Plan, table string, reason shape.Obstacle) {
 	slowTotal.WithLabelValues(table, string(reason)).Inc()
-	t := traffic.Taking{Table: table, Way: traffic.Holder, Reason: string(reason), Statement: statement}
+	t := traffic.Taking{Table: table, Way: traffic.Holder, Reason: d.withFeed(string(reason)), Statement: statement}
 	if d.committing || d.Tx.Alone {
 		t.Way = traffic.Last
 	} else if reason != errReturns {
@@ -22,11 +24,19 @@ func (d *Deferral) recordHolder(statement *analyze.Plan, table string, reason sh
 	}
 }
 
+// withFeed adds the one obstacle that takes no change of the application.
+func (d *Deferral) withFeed(reason string) string {
+	if !d.metFeed || strings.Contains(reason, string(shape.ErrPublished)) {
+		return reason
+	}
+	return reason + ", and " + string(shape.ErrPublished)
+}
+
 // recordBatched notes the updates that a batch has committed. Late says that the transaction had other writes.
 func (d *Deferral) recordBatched(late bool) {
 	t := traffic.Taking{Way: traffic.Batched}
 	if late {
-		t.Way, t.Reason = traffic.Late, "its transaction has writes in other stores that are not deferred"
+		t.Way, t.Reason = traffic.Late, d.withFeed("its transaction has writes in other stores that are not deferred")
 	} else if d.ticket.taken {
 		t.Reason = "its transaction is given ids after it, and so takes a ticket and commits in that order"
 	}

@@ -129,6 +129,11 @@ func (d *Deferral) runDeferredInserts(pick func(*deferred) bool) error {
 			chosen = append(chosen, item)
 		}
 	}
+	if slices.ContainsFunc(chosen, func(item *deferred) bool {
+		return d.has(func(other *deferred) bool { return other.isUpdate() && item.sharesFeed(other) })
+	}) {
+		return d.TurnHolder(errSameStore)
+	}
 	if slices.ContainsFunc(chosen, hidesIDs) && d.ordered() {
 		if ok, err := d.revealIDs(); err != nil {
 			return err
@@ -209,8 +214,13 @@ func (item *deferred) misses() bool { return item.matched() < len(item.steps) }
 // follows says whether an insert must not overtake an earlier statement. Ahead of its parent's update it would share a
 // lock that no other client could have had then, and two such transactions could deadlock.
 func (item *deferred) follows(earlier *deferred) bool {
-	return item.table.Table == earlier.table.Table ||
+	return item.table.Table == earlier.table.Table || item.sharesFeed(earlier) ||
 		slices.ContainsFunc(item.script.insertion.Spec.References, func(ref shape.Reference) bool { return ref.Parent == earlier.table.Table })
+}
+
+// sharesFeed says whether a reader could tell in which order two statements have run.
+func (item *deferred) sharesFeed(other *deferred) bool {
+	return item.table.Published && other.table.Published && item.at == other.at
 }
 
 // falters says whether a transaction takes its ticket's rows for a statement that is likely to fail, and is sure to change them.

@@ -6,8 +6,6 @@ package versions
 
 import (
 	"context"
-	"path"
-	"slices"
 	"sync"
 
 	"cleave/internal/pg/sqlstate"
@@ -58,13 +56,7 @@ type right struct {
 }
 
 // Exempts says whether the cluster file allows a table every use.
-func (c *Claims) Exempts(table *catalog.Relation) bool {
-	return slices.ContainsFunc(c.Declared, func(pattern string) bool {
-		bare, _ := path.Match(pattern, table.Root.Name)
-		qualified, _ := path.Match(pattern, table.Root.Schema+"."+table.Root.Name)
-		return bare || qualified
-	})
-}
+func (c *Claims) Exempts(table *catalog.Relation) bool { return table.Matches(c.Declared) }
 
 // Claim says whether a table may be used so in a store. An exempt table's writers leave their claim all the same, since the cluster file may change.
 func (c *Claims) Claim(ctx context.Context, at *store.Store, table *catalog.Relation, use Use) (bool, error) {

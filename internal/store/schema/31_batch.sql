@@ -151,7 +151,7 @@ DECLARE
     facts  text;
     kind   "char";
 BEGIN
-    SELECT concat_ws(' ', oid, relkind, relrowsecurity, relhasrules, relispartition, relkind = 'r' AND relhassubclass, cleave.is_published(rel)), relkind
+    SELECT concat_ws(' ', oid, relkind, relrowsecurity, relhasrules, relispartition, relkind = 'r' AND relhassubclass, cleave.published_writes(rel)), relkind
     INTO facts, kind FROM pg_class WHERE oid = rel;
     IF kind = 'p' THEN
         family := ARRAY(SELECT relid FROM pg_partition_tree(rel));

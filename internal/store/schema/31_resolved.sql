@@ -42,10 +42,23 @@ BEGIN
             OR (p.oid, relnamespace) IN (SELECT pnpubid, pnnspid FROM pg_publication_namespace)));
 END $$;
 
--- It is called immutable so that the planner runs it. A change of a table's publications drops its plans.
-CREATE FUNCTION cleave.was_published(rel regclass) RETURNS boolean LANGUAGE plpgsql IMMUTABLE SET search_path = pg_catalog, pg_temp AS $$
+-- The writes that a table's publications are sure to allow: 'all', only 'inserts', or '' if it is in none. An update fails for want of a
+-- replica identity, or if that does not suit a row filter or a column list. From PostgreSQL 18 it may not have an unpublished generated column.
+CREATE FUNCTION cleave.published_writes(rel regclass) RETURNS text LANGUAGE plpgsql STABLE SET search_path = pg_catalog, pg_temp SET jit = off AS $$
 BEGIN
-    RETURN cleave.is_published(rel);
+    IF NOT cleave.is_published(rel) THEN
+        RETURN '';
+    END IF;
+    RETURN CASE WHEN (SELECT relkind = 'r' AND (relreplident = 'f' OR pg_get_replica_identity_index(rel) IS NOT NULL) FROM pg_class WHERE oid = rel)
+        AND NOT EXISTS (SELECT FROM pg_publication_rel WHERE prrelid = rel AND num_nonnulls(prqual, prattrs) > 0)
+        AND (current_setting('server_version_num')::int < 180000 OR NOT EXISTS (SELECT FROM pg_attribute WHERE attrelid = rel AND attgenerated <> ''))
+    THEN 'all' ELSE 'inserts' END;
+END $$;
+
+-- It is called immutable so that the planner runs it. A change of a table's publications drops its plans.
+CREATE FUNCTION cleave.planned_publishing(rel regclass) RETURNS text LANGUAGE plpgsql IMMUTABLE SET search_path = pg_catalog, pg_temp AS $$
+BEGIN
+    RETURN cleave.published_writes(rel);
 END $$;
 
 -- Whether some slot's reader gets all tables, with no publication.
