@@ -11,7 +11,7 @@ import (
 
 func TestWhichStatementsLeadToAHotRow(t *testing.T) {
 	const rushAt = 8
-	heat := NewHeat()
+	heat := NewHeat(1)
 	meet(heat, "row", crowdAt+1)
 	for name, c := range map[string]struct {
 		precedes []string

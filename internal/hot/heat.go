@@ -13,11 +13,17 @@ import (
 	"time"
 )
 
-// A table is hot for coolAfter once one router's transactions have met on its rows hotAt times within a second, or
-// crowdAt of them are on one row.
+// A table is hot for coolAfter once one router finds one of these:
+//   - crowdAt others on one row;
+//   - hotAt meetings on one row within a second;
+//   - that many on any of its rows, if its transactions wait for rows waitShare of the time that they hold them.
+//
+// Whoever finds others on a row waits for each about as long as it then holds the row itself. So that share is the number of others
+// that an arrival finds, on average, and no clock need be read for it. See journal/heat.md.
 const (
 	hotAt     = 8
 	crowdAt   = 3
+	waitShare = 1.0 / 32 // half of that keeps it hot, since deferring shortens the stays
 	coolAfter = 10 * time.Second
 )
 
@@ -33,16 +39,35 @@ type Heat struct {
 	tables sync.Map // name -> *tableHeat
 	born   time.Time
 	news   chan struct{}
+
+	routers int // each finds only its own transactions on a row
 }
 
 // tableHeat has its times as the Heat's age.
 type tableHeat struct {
-	meetings  int
-	countFrom time.Duration
+	waits     waits
 	ownUntil  time.Duration // by this process's own transactions
 	since     atomic.Int64  // when it last became hot
 	until     atomic.Int64
 	deferring atomic.Int32 // transactions
+}
+
+// waits counts a table's meetings, a second at a time.
+type waits struct {
+	from             time.Duration
+	before           int64   // arrivals by then
+	usual            float64 // arrivals a second, since the count before
+	meetings, rivals int
+}
+
+// note counts a meeting, and returns how many others an arrival has found on average. A second that has just begun is taken to
+// bring the usual arrivals, or a few early meetings would pass for a trend.
+func (w *waits) note(now time.Duration, others int, arrivals int64) float64 {
+	if age := now - w.from; age > time.Second {
+		*w = waits{from: now, before: arrivals - 1, usual: float64(arrivals-w.before) / age.Seconds()}
+	}
+	w.meetings, w.rivals = w.meetings+1, w.rivals+others
+	return float64(w.rivals) / max(w.usual, float64(arrivals-w.before))
 }
 
 // left is how much longer it is hot.
@@ -59,9 +84,9 @@ func (h *Heat) keepHot(t *tableHeat, now, length time.Duration) (cold bool) {
 	return cold
 }
 
-// NewHeat returns a Heat in which nothing is hot.
-func NewHeat() *Heat {
-	return &Heat{born: time.Now(), news: make(chan struct{}, 1)}
+// NewHeat returns a Heat in which nothing is hot, for one of so many routers.
+func NewHeat(routers int) *Heat {
+	return &Heat{born: time.Now(), news: make(chan struct{}, 1), routers: routers}
 }
 
 func (h *Heat) age() time.Duration { return time.Since(h.born) }
@@ -84,20 +109,20 @@ func (h *Heat) eachTable(visit func(string, *tableHeat) bool) {
 	h.tables.Range(func(name, t any) bool { return visit(name.(string), t.(*tableHeat)) }) //nolint:forcetypeassert // the map holds nothing else
 }
 
-// Meet takes a transaction that has come to a row, and how many others are there. A row that cannot be
-// named goes by its table's name, and takes a larger crowd.
-func (h *Heat) Meet(table, row string, others int) {
+// Meet takes a transaction that has come to a row, how many others are there, and how many have ever come to the table's rows.
+// A row that cannot be named goes by its table's name, and takes a larger crowd.
+func (h *Heat) Meet(table, row string, others int, arrivals int64) {
 	if others == 0 || row == table && others < hotAt {
 		return
 	}
 	h.mu.Lock()
 	defer h.mu.Unlock()
 	now, t := h.age(), h.table(table)
-	h.met.count(row, h.born.Add(now))
-	if now-t.countFrom > time.Second {
-		t.meetings, t.countFrom = 0, now
+	onRow, share := h.met.count(row, h.born.Add(now)), t.waits.note(now, others, arrivals)*float64(h.routers)
+	if t.left(now) > 0 {
+		share *= 2
 	}
-	if t.meetings++; t.meetings >= hotAt || others >= crowdAt {
+	if others >= crowdAt || onRow >= hotAt || t.waits.meetings >= hotAt && share >= waitShare {
 		h.kindle(t, now)
 	}
 }
@@ -146,8 +171,10 @@ func (t *tally) advance(now time.Time) {
 	t.current = map[string]int{}
 }
 
-func (t *tally) count(row string, now time.Time) {
+// count returns the row's meetings in this second.
+func (t *tally) count(row string, now time.Time) int {
 	if t.advance(now); len(t.current) < tallyLimit || t.current[row] > 0 {
 		t.current[row]++
 	}
+	return t.current[row]
 }

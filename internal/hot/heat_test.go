@@ -2,6 +2,7 @@ package hot
 
 import (
 	"net"
+	"strconv"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -16,7 +17,7 @@ import (
 // meet has some transactions update a row of stock at once.
 func meet(h *Heat, row string, transactions int) {
 	for others := range transactions {
-		h.Meet("stock", row, others)
+		h.Meet("stock", row, others, int64(others+1))
 	}
 }
 
@@ -42,7 +43,7 @@ func TestWhatMakesATableHot(t *testing.T) {
 		"a larger one on such rows": {func(h *Heat) { meet(h, "stock", hotAt+1) }, true},
 	} {
 		synctest.Test(t, func(t *testing.T) {
-			h := NewHeat()
+			h := NewHeat(1)
 			c.traffic(h)
 			require.Equal(t, c.hot, h.Kindled.Load() > 0, name)
 			require.False(t, h.Hot("orders"), name)
@@ -54,9 +55,31 @@ func TestWhatMakesATableHot(t *testing.T) {
 	}
 }
 
+func TestHeatGoesByTheShareOfTimeThatIsSpentWaiting(t *testing.T) {
+	for name, c := range map[string]struct {
+		routers, rows, oneIn int // of a router's 10,000 arrivals a second, one in so many finds another, on one of these rows
+		hot                  bool
+	}{
+		"rare meetings on many rows":           {2, 20000, 300, false},
+		"frequent ones":                        {2, 20000, 50, true},
+		"rare ones at each of many routers":    {12, 20000, 300, true},
+		"rare ones that are all on three rows": {2, 3, 300, true},
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			h := NewHeat(c.routers)
+			for n := 1; n <= 50000; n++ {
+				if time.Sleep(time.Second / 10000); n%c.oneIn == 0 {
+					h.Meet("stock", strconv.Itoa(n/c.oneIn%c.rows), 1, int64(n))
+				}
+			}
+			require.Equal(t, c.hot, h.Kindled.Load() > 0, name)
+		})
+	}
+}
+
 func TestMeetingsAreThoseOfTheLastWholeSecond(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		h := NewHeat()
+		h := NewHeat(1)
 		meet(h, "row", 3)
 		require.Empty(t, h.Rows())
 		time.Sleep(time.Second)
@@ -68,7 +91,7 @@ func TestMeetingsAreThoseOfTheLastWholeSecond(t *testing.T) {
 
 func TestNewsDoesNotKeepATableHot(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		finder, other, coordinator := NewHeat(), NewHeat(), NewHeat()
+		finder, other, coordinator := NewHeat(1), NewHeat(1), NewHeat(1)
 		exchangeFor := func(d time.Duration) {
 			for range d / newsEvery {
 				for _, router := range []*Heat{finder, other} {
@@ -94,9 +117,9 @@ func TestRoutersShareNewsThroughACoordinator(t *testing.T) {
 	require.NoError(t, err)
 	cluster := &config.Cluster{Secret: secret.New(), Coordinators: []config.Process{{Name: "one", Addr: listener.Addr().String()}}}
 	server := rpc.NewServer(cluster, func(string) bool { return true })
-	NewHeat().Serve(server)
+	NewHeat(1).Serve(server)
 	go server.Serve(t.Context(), listener)
-	finder, other := NewHeat(), NewHeat()
+	finder, other := NewHeat(1), NewHeat(1)
 	for _, router := range []*Heat{finder, other} {
 		client := rpc.Open(cluster, cluster.StoreNames)
 		t.Cleanup(client.Close)
@@ -108,7 +131,7 @@ func TestRoutersShareNewsThroughACoordinator(t *testing.T) {
 func TestADeferredUpdateIsNewsForAsLongAsItLasts(t *testing.T) {
 	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
-		here, there := NewHeat(), NewHeat()
+		here, there := NewHeat(1), NewHeat(1)
 		exchange := func() {
 			here.renewDeferring()
 			require.NoError(t, there.hear(here.report(false)))

@@ -56,20 +56,22 @@ func RowOf(table *catalog.Relation, key []*catalog.Column, q *wire.Query, params
 
 // Counts are those of one router. The zero value is ready.
 type Counts struct {
-	mu   sync.Mutex
-	rows map[Row]int
+	mu       sync.Mutex
+	rows     map[Row]int
+	arrivals map[string]int64 // by table
 }
 
-// Enter counts a transaction in on a row until Leave, and returns how many others are there.
-func (c *Counts) Enter(row Row) (others int) {
+// Enter counts a transaction in on a row until Leave. It returns how many others are there, and how many have ever come to the table's rows.
+func (c *Counts) Enter(table string, row Row) (others int, arrivals int64) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	if c.rows == nil {
-		c.rows = map[Row]int{}
+		c.rows, c.arrivals = map[Row]int{}, map[string]int64{}
 	}
 	others = c.rows[row]
 	c.rows[row]++
-	return others
+	c.arrivals[table]++
+	return others, c.arrivals[table]
 }
 
 // Leave undoes Enter.

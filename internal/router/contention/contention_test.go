@@ -25,7 +25,11 @@ func TestARowIsTheSameInEachFormat(t *testing.T) {
 
 func TestCountsForgetARowThatAllHaveLeft(t *testing.T) {
 	var c Counts
-	assert.Equal(t, []int{0, 1, 0}, []int{c.Enter(1), c.Enter(1), c.Enter(2)})
+	for i, step := range []struct{ row, others int }{{1, 0}, {1, 1}, {2, 0}} {
+		others, arrivals := c.Enter("t", Row(step.row))
+		assert.Equal(t, step.others, others)
+		assert.EqualValues(t, i+1, arrivals)
+	}
 	c.Leave(1, 2, 1)
 	assert.Empty(t, c.rows)
 }

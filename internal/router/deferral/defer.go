@@ -174,8 +174,8 @@ func (d *Deferral) countOnRows(u *hotUse, at *store.Store) {
 
 // meetOn counts the transaction in on a row, and returns how many others are there.
 func (d *Deferral) meetOn(table, name string, row contention.Row) int {
-	others := d.Contention.Enter(row)
-	d.hot.heat.Meet(table, name, others)
+	others, arrivals := d.Contention.Enter(table, row)
+	d.hot.heat.Meet(table, name, others, arrivals)
 	return others
 }
 

@@ -60,7 +60,7 @@ func NewHotRows(r *state.Shared, pools *pool.Pools, coordinators *rpc.Client) *H
 	routers := max(len(h.Cluster.Routers), 3)
 	h.crowd, h.pipelines = max(24/routers, 3), max(15/routers, 1)
 	h.backlog.Few = h.crowd
-	h.heat, h.pause = hot.NewHeat(), hot.NewPause()
+	h.heat, h.pause = hot.NewHeat(len(h.Cluster.Routers)), hot.NewPause()
 	committer, barrier := h.Transactions.ForBatches()
 	h.library = shape.NewLibrary(h.Stores, barrier, coordinators, h.Cluster.HotRows.MergeInFeeds)
 	seeded := func(v *view.View) []*store.Store {

@@ -50,7 +50,7 @@ func (x *Executor) EnterPlain(c *PlainCall, r *state.Request) bool {
 		return false
 	}
 	c.row, c.counted = contention.RowOf(c.Table, c.Key, &q, c.Params), true
-	if x.Contention.Enter(c.row) == 0 { // the general program counts a meeting
+	if others, _ := x.Contention.Enter(c.Table.Qualified, c.row); others == 0 { // the general program counts a meeting
 		if c.unqueued = x.Tracker.EnterUnqueued(place.Store, c.Table.Qualified); c.unqueued != nil {
 			return true
 		}
