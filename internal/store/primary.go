@@ -38,6 +38,9 @@ func (s *Store) newPrimary(ctx context.Context, node *pgxpool.Config, started ti
 	poolConfig := node.Copy()
 	poolConfig.ConnConfig = p.ConnConfig()
 	poolConfig.AfterConnect = p.confirm
+	if peers := s.Peers(); peers > fewRouters {
+		poolConfig.ConnConfig.Tracer = &ownLogins{pace: LoginPace{Routers: peers}, freed: make(chan struct{}, 1)}
+	}
 	pool, err := pgxpool.NewWithConfig(p.ctx, poolConfig)
 	if err != nil {
 		p.end(err)

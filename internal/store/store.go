@@ -30,7 +30,7 @@ const (
 
 // Router is told of each state before the lease that came with it takes effect.
 type Router interface {
-	// ID is unique to this run of the process.
+	// ID is the process's name, a slash, and something that is unique to this run.
 	ID() string
 	// Observe must not block. Lapsed says that the previous lease ran out, so changes may have gone on unacknowledged.
 	Observe(s *Store, state *State, lapsed bool)

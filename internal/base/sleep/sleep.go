@@ -27,4 +27,9 @@ func ToBeat(ctx context.Context, period time.Duration) bool {
 // Beat is ToBeat for a select.
 func Beat(period time.Duration) <-chan time.Time { return time.After(untilBeat(period)) }
 
+// LastBeatBy returns the last of those multiples that is no later than a moment.
+func LastBeatBy(moment time.Time, period time.Duration) time.Time {
+	return moment.Add(-(moment.Sub(firstBeat) % period))
+}
+
 func untilBeat(period time.Duration) time.Duration { return period - time.Since(firstBeat)%period }

@@ -143,7 +143,7 @@ func (ps *Pools) pool(k key) *pool {
 			n, limited := most.(int)
 			return limited && count > n
 		}
-		fresh.maxDials = min(2+ps.size/16, 8)
+		fresh.maxDials, fresh.users, fresh.pace.Routers = min(2+ps.size/16, 8), fresh.slotsTaken, k.store.Peers()
 		if p, ok = ps.pools.LoadOrStore(k, fresh); !ok {
 			fresh.budget.add(fresh)
 			k.store.OnSuccessor(func(next *store.Primary) { go ps.openSpares(fresh, k.store, next) })

@@ -12,6 +12,7 @@ import (
 const (
 	reserveEvery = time.Second
 	maxReserve   = 32
+	mostWarmed   = 96 // by all routers together
 
 	// LeastReserve is enough for work that keeps no connection for long. A rush would take any more too, and find them cold.
 	LeastReserve = 12
@@ -79,7 +80,10 @@ func (p *pool) inTransactions() int {
 func (p *pool) count() int {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	n := len(p.idle) + p.dials
+	return len(p.idle) + p.dials + p.slotsTaken()
+}
+
+func (p *pool) slotsTaken() (n int) {
 	for _, s := range p.budget.slots {
 		lent, _ := s.lent(p)
 		n += lent
@@ -114,7 +118,7 @@ func (ps *Pools) Warm(ctx context.Context, s *store.Store, login auth.Login, set
 	case <-ctx.Done():
 		return
 	}
-	for range min(n, ps.size) { // one by one, so as not to crowd the store
+	for range min(n, ps.size, max(mostWarmed/s.Peers(), 1)) { // one by one, so as not to crowd the store
 		c, err := ps.Get(ctx, s, login, settings, warming)
 		if err != nil {
 			return // whoever needs the store will be told

@@ -6,12 +6,16 @@ import (
 	"slices"
 	"sync"
 	"time"
+
+	"cleave/internal/store"
 )
 
 // supply has a pool's free connections. Whoever finds none has one opened, and takes the first that comes and suits
 // it: that one, or one that is given back meanwhile.
 type supply struct {
 	maxDials int // keeps a rush of clients from burying a store in new backends, each slow until its caches are warm
+	pace     store.LoginPace
+	users    func() int // those who have a connection or wait for one
 
 	mu      sync.Mutex
 	idle    []*Conn // the most recently used last
@@ -35,9 +39,9 @@ func (s *supply) mayDial() bool {
 	if s.dials >= min(len(s.waiting), s.maxDials) {
 		return false
 	}
-	now := time.Now()
-	if s.dials == 0 && (now.Sub(s.dialed) >= growEvery || now.Sub(s.returned) >= turnover) ||
-		slices.ContainsFunc(s.waiting, func(w waiter) bool { return now.Sub(w.since) >= tooFewAfter }) {
+	now, since := time.Now(), slices.MinFunc(s.waiting, func(a, b waiter) int { return a.since.Compare(b.since) }).since
+	due := s.dials == 0 && (now.Sub(s.dialed) >= growEvery || now.Sub(s.returned) >= turnover) || now.Sub(since) >= tooFewAfter
+	if due && (s.pace.Allows(since) || s.dials == 0 && s.users() <= len(s.waiting)) { // or none can come back
 		return true
 	}
 	s.remind()
@@ -78,7 +82,7 @@ func (s *supply) get(ctx context.Context, urgent bool, suits func(*Conn) int, di
 		}
 		if s.waiting = slices.Insert(s.waiting, place, waiter{mine, suits, urgent, since}); s.mayDial() {
 			s.dials, s.dialed = s.dials+1, time.Now()
-			go s.open(dial, failed)
+			go s.open(dial, s.pace.Begin(), failed)
 			s.remind()
 		}
 		s.mu.Unlock()
@@ -97,8 +101,9 @@ func (s *supply) get(ctx context.Context, urgent bool, suits func(*Conn) int, di
 	return c, err
 }
 
-func (s *supply) open(dial func() (*Conn, error), failed chan<- error) {
-	if c, err := dial(); err != nil {
+func (s *supply) open(dial func() (*Conn, error), dialed func(ok bool), failed chan<- error) {
+	c, err := dial()
+	if dialed(err == nil); err != nil {
 		failed <- err
 	} else {
 		s.put(c)
