@@ -5,6 +5,7 @@ import (
 	"testing"
 
 	"github.com/jackc/pgx/v5"
+	"github.com/jackc/pgx/v5/pgconn"
 	"github.com/stretchr/testify/require"
 
 	"cleave/internal/pg/sqlstate"
@@ -64,6 +65,55 @@ func TestReadShowsNoCommitWithoutAnEarlierOne(t *testing.T) {
 			require.NoError(t, <-first)
 			require.NoError(t, err)
 			require.Equal(t, rows, got)
+		})
+	}
+}
+
+// Each statement waits for a table's lock after its barrier, while the first of two commits stops short of its store.
+func TestWriteOrListOfKeysShowsNoCommitWithoutAnEarlierOne(t *testing.T) {
+	w := startWindows(t, 1, 8)
+	second, reader := w.Connect(1), w.Connect(1)
+	locker, direct := pgtest.Connect(t, w.StoreDSN("shared")), pgtest.Connect(t, w.StoreDSN("shared"))
+	runAll(t, w.writer, `CREATE TABLE keyed (n int PRIMARY KEY, mark int) PARTITION BY LIST (n);
+		CREATE TABLE held PARTITION OF keyed FOR VALUES IN (0); CREATE TABLE rest PARTITION OF keyed DEFAULT`,
+		`INSERT INTO keyed VALUES (0); INSERT INTO seen SELECT -1 FROM pg_notify('decider', '')`)
+	rows := 0
+	write := func(conn *pgx.Conn) {
+		rows++
+		runAll(t, conn, `BEGIN`, fmt.Sprintf(`INSERT INTO seen SELECT %d FROM pg_notify('decider', '')`, rows), fmt.Sprintf(`INSERT INTO keyed VALUES (%d)`, rows))
+	}
+	const scan = ` FROM keyed WHERE n = 0 OR n BETWEEN $1 AND $2`
+	for name, sql := range map[string]string{
+		"an insert":          `INSERT INTO plain SELECT n` + scan,
+		"a write in a query": `WITH made AS (INSERT INTO plain SELECT n` + scan + ` RETURNING n) SELECT * FROM made`,
+		"a write that errs":  `INSERT INTO plain SELECT 1 / (count(*) OVER () - 2)` + scan,
+		"an update by keys":  `UPDATE keyed SET mark = 1 WHERE n IN (0, $1, $2)`,
+		"a lock by keys":     `SELECT * FROM keyed WHERE n = ANY (ARRAY[0, $1, $2]) FOR UPDATE`,
+	} {
+		t.Run(name, func(t *testing.T) {
+			for range 2 { // a kind that has been quick takes no cut at first
+				write(second)
+				write(w.writer)
+				runAll(t, locker, `BEGIN`, `LOCK held`)
+				answered := make(chan error, 1)
+				var tag pgconn.CommandTag
+				go func() {
+					var err error
+					tag, err = reader.Exec(t.Context(), sql, pgx.QueryExecModeSimpleProtocol, rows-1, rows)
+					answered <- err
+				}()
+				awaitBackend(t, direct, `wait_event = 'relation'`)
+				trap := w.Arm("commit/decided", clustertest.Pause)
+				first := start(w.writer, `COMMIT`)
+				require.Equal(t, "router-1", trap.Wait())
+				runAll(t, second, `COMMIT`)
+				runAll(t, locker, `ROLLBACK`)
+				err := <-answered
+				w.Resume("router-1")
+				require.NoError(t, <-first)
+				require.NoError(t, err)
+				require.EqualValues(t, 3, tag.RowsAffected())
+			}
 		})
 	}
 }

@@ -28,7 +28,8 @@ var errMissedCommit = sqlstate.Errorf(sqlstate.Retry, "could not serialize acces
 
 // readRecord says whether that pays for a shape.
 type readRecord struct {
-	locksByScan bool // see strategy.LocksByScan
+	locksByScan bool           // see strategy.LocksByScan
+	keys        *strategy.Keys // of a write or a locking read
 
 	tame   bool // a run on old rows does no harm
 	quick  atomic.Bool
@@ -40,6 +41,9 @@ func (x *Executor) recordOf(st analyze.Statement) *readRecord {
 	record, ok := st.BarrierMemo.Load().(*readRecord)
 	if !ok {
 		record = &readRecord{tame: join.IsTame(st, x.Tx.View.Catalog), locksByScan: strategy.LocksByScan(st, x.Tx.View.Catalog)}
+		if len(st.Writes)+len(st.Locks) > 0 {
+			record.keys = strategy.KeysOf(st, x.Tx.View.Catalog)
+		}
 		st.BarrierMemo.Store(record)
 	}
 	return record

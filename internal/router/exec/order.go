@@ -70,8 +70,21 @@ func (x *Executor) keepInOrder(p *txn.Participant, r *state.Request) error {
 
 // runInOrder is runPlainly, on a snapshot that shows commits in the order of their decisions.
 func (x *Executor) runInOrder(p *txn.Participant, r *state.Request, how strategy.Strategy) (string, error) {
-	tables := x.ShowsOrder(p.Store.Last().State, r.Statement)
-	if tables == nil || how != strategy.Alone && how != strategy.Inside {
+	marks := p.Store.Last().State
+	if len(marks.Marks) == 0 || how != strategy.Alone && how != strategy.Inside {
+		return x.runPlainly(p, r, how)
+	}
+	if tables, keys := x.scannedByLoneWrite(p, r); tables != nil {
+		return x.writeInOrder(p, r, tables, keys)
+	}
+	tables := x.ShowsOrder(marks, r.Statement)
+	if listed, keys := x.listsKeysToLock(marks, r); tables == nil && listed != nil {
+		if tag, done, err := x.lockAllKeys(p, r, keys); done {
+			return tag, err
+		}
+		tables = listed
+	}
+	if tables == nil {
 		return x.runPlainly(p, r, how)
 	}
 	if r.Kind == analyze.Declare || r.Portal.BindOnly {
@@ -107,6 +120,9 @@ func (x *Executor) planInOrder(p *txn.Participant, tables []string, take func() 
 
 // bindInOrder takes a query's snapshot, which PostgreSQL does at its Bind. Nothing of it runs, so that can be repeated.
 func (x *Executor) bindInOrder(p *txn.Participant, r *state.Request) error {
+	if len(r.Writes) > 0 {
+		return x.queueWriteInOrder(p, r)
+	}
 	var sink wire.Sink = &x.relay
 	return x.planInOrder(p, r.InOrder, func() (before, after xact.Listing, err error) {
 		l := state.Listing{Twice: true}
@@ -152,7 +168,9 @@ func queueQuery(conn *wire.Conn, r *state.Request) {
 	}
 	switch {
 	case r.InOrder != nil:
-		conn.QueueResume(r.Portal, &r.Tag)
+		if conn.QueueResume(r.Portal, &r.Tag); len(r.Writes) > 0 && !r.Order.OnCut {
+			conn.QueueInto(&listingQuery, &r.Order.Listing.After)
+		}
 	case l == nil || !l.Twice:
 		conn.QueueRelay(&r.Query, r.Portal, &r.Tag)
 	case r.Kind == analyze.Declare || r.Portal.BindOnly:

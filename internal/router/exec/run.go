@@ -83,7 +83,7 @@ func (x *Executor) conclude(r *state.Request, t *routed, tag string, err error) 
 	}
 	x.undo(t)
 	x.Keys.ForgetParents()
-	return "", &AgainError{Cause: x.ExplainPlaceholder(t.homes[0], r, err), Waits: !errors.Is(err, txn.ErrGaveWay)}
+	return "", &AgainError{Cause: x.ExplainPlaceholder(t.homes[0], r, err), Waits: !errors.Is(err, txn.ErrGaveWay) && !errors.Is(err, txn.ErrOutOfOrder)}
 }
 
 // undo gives up the participants that a try has begun, and the groups that it has entered.
@@ -112,7 +112,7 @@ func (x *Executor) diagnose(r *state.Request, err error, homes []*store.Store, p
 		}
 		x.Keys.Enforcer().Abandon()
 		return true, errWrote
-	case errors.Is(err, txn.ErrGaveWay):
+	case errors.Is(err, txn.ErrGaveWay), errors.Is(err, txn.ErrOutOfOrder):
 		x.Keys.Enforcer().Abandon()
 		return true, err
 	case errors.Is(err, txn.ErrMarksChanged):

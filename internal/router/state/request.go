@@ -1,6 +1,8 @@
 package state
 
 import (
+	"time"
+
 	"regexp"
 	"slices"
 
@@ -38,6 +40,7 @@ type Request struct {
 	ProbeHolds   bool
 	Listing      *Listing // goes ahead of it too
 	InOrder      []string // the tables for which its snapshot is taken, and checked, before it runs
+	Order        WriteOrder
 	Early        *Early
 	ChecksKeys   bool // it has run, and its keys are being checked
 	Join         JoinTries
@@ -138,6 +141,15 @@ func EndsFailure(k analyze.Kind) bool {
 type Listing struct {
 	Twice         bool // also after the read's snapshot
 	Before, After wire.Result
+}
+
+// WriteOrder is how a write that is a whole transaction gets a snapshot that shows commits in order.
+type WriteOrder struct {
+	Tries   int
+	OnCut   bool // this one begins on a cut, and not between listings
+	Began   time.Time
+	Listing Listing
+	Confirm func() bool // follows the run, and says whether its cut has held
 }
 
 // Answered says whether the store has.

@@ -13,19 +13,11 @@ import (
 // SKIP LOCKED does not count: it may leave any row out.
 func LocksByScan(st analyze.Statement, c *catalog.Catalog) bool {
 	tree, err := st.Tree()
-	if err != nil {
-		return false
-	}
-	clauses := analyze.Find[*pg.LockingClause](tree)
-	if clauses == nil || slices.ContainsFunc(clauses, func(l *pg.LockingClause) bool { return l.WaitPolicy == pg.LockWaitPolicy_LockWaitSkip }) {
-		return false
-	}
-	query := tree.GetSelectStmt()
-	if len(st.Reads) != 1 || len(query.GetFromClause()) != 1 || analyze.Find[*pg.SubLink](tree) != nil {
-		return true
-	}
-	return tableOf(query.FromClause[0].GetRangeVar(), st, c) != st.Reads[0] ||
-		!givesKey(query.WhereClause, st.Reads[0], pg.A_Expr_Kind_AEXPR_OP, pg.A_Expr_Kind_AEXPR_IN, pg.A_Expr_Kind_AEXPR_OP_ANY)
+	return err == nil && analyze.Find[*pg.LockingClause](tree) != nil && !skipsLocked(tree) && KeysOf(st, c) == nil
+}
+
+func skipsLocked(tree *pg.Node) bool {
+	return slices.ContainsFunc(analyze.Find[*pg.LockingClause](tree), func(l *pg.LockingClause) bool { return l.WaitPolicy == pg.LockWaitPolicy_LockWaitSkip })
 }
 
 // HasOneSnapshot says whether a statement that is a whole transaction gives the same answer at REPEATABLE READ.

@@ -26,11 +26,17 @@ const (
 	firstCutWait = 300 * time.Millisecond
 	// lastCutWait is reached after about ten seconds of those.
 	lastCutWait = 2500 * time.Millisecond
+	// MostWriteTries has every second one on a cut.
+	MostWriteTries = 20
 )
 
 var (
 	errCutIsSlow = errors.New("the cut is slow")
-	errNoOrder   = sqlstate.Errorf(sqlstate.Retry, "could not take a snapshot between cross-store commits")
+
+	// ErrNoOrder fails a statement that has got no such snapshot.
+	ErrNoOrder = sqlstate.Errorf(sqlstate.Retry, "could not take a snapshot between cross-store commits")
+	// ErrOutOfOrder ends one try of a write.
+	ErrOutOfOrder = sqlstate.Errorf(sqlstate.Retry, "could not serialize access due to concurrent cross-store commits")
 )
 
 var orderCuts = promauto.NewCounter(prometheus.CounterOpts{
@@ -62,7 +68,7 @@ func (tx *Tx) InOrder(p *Participant, tables []string, take func() (before, afte
 			return err
 		}
 	}
-	return errNoOrder
+	return ErrNoOrder
 }
 
 func (tx *Tx) onCut(wait time.Duration, at *store.Store, tables []string, snapshot func(context.Context) error) error {
@@ -75,6 +81,37 @@ func (tx *Tx) onCut(wait time.Duration, at *store.Store, tables []string, snapsh
 	}
 	holds := slices.ContainsFunc(tx.participants, func(p *Participant) bool { return p.Writer || p.Locker })
 	return tx.cluster.cutter.DoPaced(ctx, placed, !holds, snapshot)
+}
+
+const hasSnapshotSQL = `SELECT backend_xmin IS NOT NULL AND state IS DISTINCT FROM 'idle in transaction' FROM pg_stat_get_activity($1)`
+
+// CutUntilSnapshot comes between a write's Bind and its Execute, when its backend has no snapshot. It returns on a cut, which lasts until
+// the backend shows one or the write has ended. Confirm must follow the write.
+func (tx *Tx) CutUntilSnapshot(p *Participant, tables []string) (confirm func() bool, _ error) {
+	closed, verdict := make(chan struct{}), make(chan error, 1)
+	running, end := context.WithCancel(context.Background())
+	db, pid := p.conn.Primary.Pool, p.conn.PID
+	go func() {
+		tried := false
+		verdict <- tx.onCut(firstCutWait*3, p.Store, tables, func(context.Context) (err error) {
+			if tried {
+				return ErrOutOfOrder
+			}
+			tried = true
+			close(closed)
+			for taken := false; !taken && err == nil && running.Err() == nil; {
+				err = db.QueryRow(tx.cluster.life, hasSnapshotSQL, pid).Scan(&taken)
+			}
+			return err
+		})
+	}()
+	select {
+	case <-closed:
+		return func() bool { end(); return <-verdict == nil }, nil
+	case <-verdict:
+		end()
+		return nil, cmp.Or[error](context.Cause(tx.ctx), ErrOutOfOrder)
+	}
 }
 
 // OrderSnapshot has a participant take the one snapshot of its transaction in that way, unless it has.
@@ -100,7 +137,7 @@ func (tx *Tx) OrderSnapshot(p *Participant, tables []string) error {
 		if _, err = tx.Exec(p); err != nil { // from here on it keeps its primary
 			return before, after, err
 		}
-		if before, err = tx.list(p); err != nil {
+		if before, err = tx.List(p); err != nil {
 			return before, after, err
 		}
 		listed, err := tx.Exec(p, wire.Query{SQL: xact.ListingSQL})
@@ -123,16 +160,16 @@ func (tx *Tx) onceInOrder(p *Participant, tables []string, take func() (before, 
 		before, after, err = take()
 		return err
 	}
-	last, err := tx.list(p)
+	last, err := tx.List(p)
 	for wait := firstCutWait; err == nil && !taken; wait += wait / 4 {
 		if wait >= lastCutWait {
-			return errNoOrder
+			return ErrNoOrder
 		}
 		if err = tx.onCut(wait, p.Store, tables, snapshot); !errors.Is(err, errCutIsSlow) {
 			return err
 		}
 		earlier := last
-		if last, err = tx.list(p); err == nil && !taken && earlier.Adjoins(last) {
+		if last, err = tx.List(p); err == nil && !taken && earlier.Adjoins(last) {
 			err = snapshot(tx.ctx)
 		}
 	}
@@ -141,12 +178,13 @@ func (tx *Tx) onceInOrder(p *Participant, tables []string, take func() (before, 
 	}
 	lags, err := tx.Lags(p.Store, before, after, tables)
 	if lags {
-		return errNoOrder
+		return ErrNoOrder
 	}
 	return err
 }
 
-func (tx *Tx) list(p *Participant) (xact.Listing, error) {
+// List takes a listing of the participant's primary, outside its transaction.
+func (tx *Tx) List(p *Participant) (xact.Listing, error) {
 	l, err := xact.List(tx.ctx, p.conn.Primary)
 	if err != nil {
 		return l, cmp.Or[error](context.Cause(tx.ctx), &wire.LostError{Cause: err.Error()})
