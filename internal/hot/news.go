@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"cleave/internal/base/rpc"
+	"cleave/internal/base/sleep"
 )
 
 // Hotness is the cluster's. Each router tells a coordinator what it has found, and hears what all have. Nothing is
@@ -115,7 +116,7 @@ func (h *Heat) Share(ctx context.Context, coordinators *rpc.Client) {
 		select {
 		case <-ctx.Done():
 		case <-h.news:
-		case <-time.After(newsEvery):
+		case <-sleep.Beat(newsEvery):
 		}
 	}
 }

@@ -120,14 +120,14 @@ func (p *Pause) Share(ctx context.Context, coordinators *rpc.Client) {
 		if cancel(); err == nil {
 			err = json.Unmarshal(reply, &news)
 		}
-		every := newsEvery
+		next := sleep.Beat(newsEvery) // in one packet with the router's other news
 		if p.hear(news, err == nil) {
-			every = pausedEvery
+			next = time.After(pausedEvery)
 		}
 		select {
 		case <-ctx.Done():
 		case <-p.asked:
-		case <-time.After(every):
+		case <-next:
 		}
 	}
 }

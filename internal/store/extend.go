@@ -63,7 +63,11 @@ func (s *renewer) extend(ctx context.Context, last *Grant) *Grant {
 		}
 		outcome <- err
 	}()
-	kicked := s.awaitCause(asking, s.conn, next.sent.Add(extendPatience))
+	patience := extendPatience
+	if s.peers > fewRouters { // their own writes would make the next extension later still
+		patience *= 2
+	}
+	kicked := s.awaitCause(asking, s.conn, next.sent.Add(patience))
 	cancel()
 	if err := <-outcome; err != nil && !kicked {
 		s.unextended = time.Now()
@@ -78,9 +82,19 @@ func (s *renewer) extend(ctx context.Context, last *Grant) *Grant {
 
 // reachesPrimary keeps a router that is cut off from a store from keeping its lease, and with that its locks.
 func (s *renewer) reachesPrimary(ctx context.Context) bool {
+	if s.answered.Swap(false) {
+		return true
+	}
 	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), s.amongOthers(renewTimeout))
 	defer cancel()
 	return s.conn.Ping(ctx) == nil
+}
+
+// NoteAnswer says that a connection has just had an answer from the primary, which spares the next extension its ping.
+func (p *Primary) NoteAnswer() {
+	if s := p.Store; !s.answered.Load() && s.Last().Primary == p {
+		s.answered.Store(true)
+	}
 }
 
 // extensions is a coordinator's end.

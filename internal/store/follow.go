@@ -69,6 +69,14 @@ func (s *Store) amongOthers(pause time.Duration) time.Duration {
 	return max(pause, pause*time.Duration(s.routers)/crowd)
 }
 
+// searchAfter is later among many routers, whose logins to the standbys would bury a store that is only slow. It still precedes any election.
+func (s *Store) searchAfter() time.Duration {
+	if s.peers > fewRouters {
+		return 2 * timing.SearchAfter
+	}
+	return timing.SearchAfter
+}
+
 // awaitTurn says whether the node is worth a try now. If not, it first waits until that may have changed.
 func (s *Store) awaitTurn(ctx context.Context, node *pgxpool.Config) bool {
 	s.mu.Lock()
@@ -81,10 +89,10 @@ func (s *Store) awaitTurn(ctx context.Context, node *pgxpool.Config) bool {
 		case <-ctx.Done():
 		case <-changed:
 		}
-	case g == nil || g.node == node || silence >= timing.SearchAfter:
+	case g == nil || g.node == node || silence >= s.searchAfter():
 		return true
 	default:
-		sleep.For(ctx, timing.SearchAfter-silence)
+		sleep.For(ctx, s.searchAfter()-silence)
 	}
 	return false
 }
@@ -173,7 +181,11 @@ func (s *Store) renewOn(ctx context.Context, search *search) error {
 		}
 		resting := s.mayRest(next)
 		if !resting {
-			own.routine = !s.awaitCause(ctx, conn, next.sent.Add(pause))
+			due := next.sent.Add(pause)
+			if s.peers > fewRouters { // all its stores' extensions share a packet
+				due = sleep.LastBeatBy(due, timing.RenewEvery)
+			}
+			own.routine = !s.awaitCause(ctx, conn, due)
 		}
 		if resting || ctx.Err() != nil {
 			s.giveUpLease(conn, false)

@@ -59,12 +59,14 @@ func (p *LoginPace) Begin() (end func(ok bool)) {
 }
 
 // Peers is how many routers log in as this process does. A coordinator works for them all, and has none.
-func (s *Store) Peers() int {
-	isThis := func(r config.Router) bool { return strings.HasPrefix(s.router.ID(), r.Name+"/") }
-	if s.router == nil || !slices.ContainsFunc(s.set.cluster.Routers, isThis) {
+func (s *Store) Peers() int { return s.peers }
+
+func peersOf(c *config.Cluster, router Router) int {
+	isThis := func(r config.Router) bool { return strings.HasPrefix(router.ID(), r.Name+"/") }
+	if router == nil || !slices.ContainsFunc(c.Routers, isThis) {
 		return 1
 	}
-	return s.routers
+	return len(c.Routers)
 }
 
 // ownLogins keeps a pool of cleave's own connections to a LoginPace. Left to itself, it would log in for anyone who finds none free.

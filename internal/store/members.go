@@ -169,7 +169,7 @@ func (set *Set) newStore(sc config.Store, index int) (*Store, error) {
 	}
 	s := &Store{
 		Name: sc.Name, Index: index, External: sc.External != "", Config: sc,
-		set: set, router: set.router, routers: len(c.Routers), changed: make(chan struct{}),
+		set: set, router: set.router, routers: len(c.Routers), peers: peersOf(c, set.router), changed: make(chan struct{}),
 		standbys: standbys{replicas: replicas, watched: map[*pgxpool.Config]*Standby{}},
 		nodes:    nodeList{named: named, configs: nodes},
 		kick:     make(chan struct{}, 1), activity: &set.activity, heirs: map[*pgxpool.Config]*heir{},

@@ -38,8 +38,8 @@ func (s *Store) newPrimary(ctx context.Context, node *pgxpool.Config, started ti
 	poolConfig := node.Copy()
 	poolConfig.ConnConfig = p.ConnConfig()
 	poolConfig.AfterConnect = p.confirm
-	if peers := s.Peers(); peers > fewRouters {
-		poolConfig.ConnConfig.Tracer = &ownLogins{pace: LoginPace{Routers: peers}, freed: make(chan struct{}, 1)}
+	if s.peers > fewRouters {
+		poolConfig.ConnConfig.Tracer = &ownLogins{pace: LoginPace{Routers: s.peers}, freed: make(chan struct{}, 1)}
 	}
 	pool, err := pgxpool.NewWithConfig(p.ctx, poolConfig)
 	if err != nil {

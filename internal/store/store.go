@@ -125,7 +125,9 @@ type Store struct {
 	set        *Set
 	key        atomic.Value // string
 	router     Router
-	routers    int // in the cluster
+	routers    int         // in the cluster
+	peers      int         // see Peers
+	answered   atomic.Bool // see NoteAnswer
 	nodes      nodeList
 	kick       chan struct{}
 	grant      atomic.Pointer[Grant]

@@ -74,6 +74,8 @@ type Conn struct {
 	aside     bool   // its last claim was
 	defaults  string // the pool's, when it was opened
 	idleSince time.Time
+
+	queuedWhenLent int
 }
 
 // Pools holds one pool for each user and store.
@@ -215,7 +217,7 @@ func (ps *Pools) lend(ctx context.Context, to claimant, s *store.Store, settings
 		slot.give()
 		return nil, err
 	}
-	c.slot, c.lentBy, c.aside = slot, s, claim.isAside()
+	c.slot, c.lentBy, c.aside, c.queuedWhenLent = slot, s, claim.isAside(), c.Queued
 	s.Lend(1)
 	if err := c.Use(settings); err != nil {
 		c.Release()
@@ -307,7 +309,9 @@ func (c *Conn) Release() {
 	if slot == nil && !c.unpinned || c.Lost() != nil || c.TxStatus != 'I' || c.MayBeCancelled() {
 		c.Close()
 	} else {
-		c.unpinned = false
+		if c.unpinned = false; c.Queued != c.queuedWhenLent {
+			c.Primary.NoteAnswer()
+		}
 		c.keepAwake()
 		c.home.takeBack(c)
 	}
