@@ -12,14 +12,29 @@ The host took 60-70% of the four cores for itself meanwhile, so only the ratios 
 | --- | --- | --- |
 | A locking read | At `Bind`, like any query. We had wrongly listed it among those that cannot be taken again. | **Checked**, unless it finds its rows by a unique key or has `SKIP LOCKED` |
 | `COPY TO` that is a whole transaction | As it runs. But it has only one, so it can run at `REPEATABLE READ`, on a snapshot that has been checked. | **Checked**, unless it calls a volatile function that reads, or reads a setting |
-| A write, or `COPY` in a block | At `Execute`, with no pause in which to judge it | Open |
+| A write that is a whole transaction | At `Execute`, with no pause in which to judge it | **Checked** afterwards, and [run again](#lone-writes-and-lists-of-keys) |
+| A write or `COPY` in a block | The same | Open |
 | A volatile function | One for each of its queries, at any time | Open |
 
 Beside six clients' transfers, a locking read by a non-unique index fell from 63, 60 and 46 a second to 28, 22 and 17, since it waits for cuts as the same query without its lock does. None failed.
-Checkouts lock by key, and pay nothing. One key can show no order, since its row's writers wait for each other. A list of keys can still find one commit's new row and miss another's, and is spared because baskets are locked that way.
+Checkouts lock by key, and pay nothing. One key can show no order, since its row's writers wait for each other.
 A write by key is spared in all that follows too.
 
-### Writes
+### Lone writes and lists of keys
+
+The designs below were judged by the writes that they fail. But a write that is a whole transaction need not fail: the router can roll it back and send it again, as it does after a flip.
+
+| Statement | Now | Cost while no commit overlaps it |
+| --- | --- | --- |
+| It names one row by a unique key, also through `VALUES` | Spared | None |
+| A locking read of a list of keys | Its answer stands if it has a row for every key, since it has each as its last writer left it. Otherwise it runs again on a checked snapshot, and keeps its locks meanwhile. | None if it finds them all, as a basket does |
+| A lone write that took under 25 ms last time, or has a list of keys | It runs between two listings in its own flight. If one of those participants is decided, it starts over on a cut. | Two queries, and no round trip |
+| Any other lone write, or one that draws ids | It is bound, and begins on a cut that lasts until its backend shows a snapshot. So a long one runs once. | A cut |
+
+A slow cut gives way to listings, and the reverse, for 20 tries. A write that cannot be repeated, since it has dynamic SQL or changes its session, stays unchecked.
+`TestWriteOrListOfKeysShowsNoCommitWithoutAnEarlierOne` forces the race for each.
+
+### Writes in a block
 
 Two clients update untouched rows by a non-unique index, beside those transfers.
 

@@ -1,6 +1,6 @@
 #!/usr/bin/python3
 # Expected to fail, by a race.
-"""A volatile function's query, or a write's own reads, can show cross-store transaction B without A, though a client has seen A without B.
+"""A volatile function's query, or the reads of a write inside a transaction block, can show cross-store transaction B without A, though a client has seen A without B.
 A router can neither check those snapshots before they are used nor have them taken again. Each statement here waits for a lock after its barrier."""
 import concurrent.futures
 import os
@@ -16,6 +16,7 @@ from rig import answer, cluster, connect, send, verdict
 
 WRITE = "BEGIN; INSERT INTO orders SELECT 1 FROM pg_notify('decider', ''); INSERT INTO invoices VALUES (1)"
 READS = ["SELECT counted()", "INSERT INTO totals SELECT count(*) FROM invoices RETURNING n"]
+STARTS = ["SELECT", "BEGIN"]
 
 with tempfile.TemporaryDirectory() as traps, concurrent.futures.ThreadPoolExecutor() as pool:
     os.environ["CLEAVE_CRASHPOINTS"] = traps
@@ -31,7 +32,10 @@ with tempfile.TemporaryDirectory() as traps, concurrent.futures.ThreadPoolExecut
         for conn in a, b:
             conn.execute(WRITE)
         locker.execute("BEGIN; LOCK totals")
-        reads = [pool.submit(answer, connect(dsns[1]), sql) for sql in READS]
+        readers = [connect(dsns[1]) for _ in READS]
+        for reader, start in zip(readers, STARTS):
+            reader.execute(start)
+        reads = [pool.submit(answer, reader, sql) for reader, sql in zip(readers, READS)]
         while answer(watcher, "SELECT count(*) FROM pg_locks WHERE relation = 'totals'::regclass AND NOT granted") != [(len(READS),)]:
             time.sleep(0.01)
         trap = pathlib.Path(traps, "commit.decided")
