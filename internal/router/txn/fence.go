@@ -220,11 +220,17 @@ func (tx *Tx) QueueGuards(p *Participant, plan *analyze.Plan) {
 	for _, key := range plan.Unproven { // see cleave.key_child_template
 		p.conn.QueueSilent(&wire.Query{SQL: "SELECT pg_catalog.set_config('cleave.key_" + strconv.Itoa(key.StandInID) + "_unproven', '1', true)"})
 	}
-	if plan.Kind >= analyze.Select && plan.Kind <= analyze.Explain || plan.Kind == analyze.Declare {
+	if plan.Kind >= analyze.Select && plan.Kind <= analyze.Explain && !fencesItsReads(plan) || plan.Kind == analyze.Declare {
 		for _, q := range tx.ReadGuards(p, plan.Reads) {
 			p.conn.QueueSilent(&q)
 		}
 	}
+}
+
+// fencesItsReads says whether a statement reads only the table that it writes. A store that has handed that over refuses the write, even of no row.
+func fencesItsReads(plan *analyze.Plan) bool {
+	return (plan.Kind == analyze.Update || plan.Kind == analyze.Delete) && len(plan.Writes) == 1 && slices.Equal(plan.Reads, plan.Writes) &&
+		!plan.Writes[0].HasRules && len(plan.Stored) == 0
 }
 
 // ReadGuards returns the queries that fail if a participant's store has handed over tables that it is about to read. A table's
@@ -235,8 +241,9 @@ func (tx *Tx) ReadGuards(p *Participant, tables []*catalog.Relation) (queries []
 		place := tx.View.Place(rel.Group)
 		if rel.Group != 0 && place.Store == p.Store && (place.Peer != "" || !tx.Alone) && tx.Frozen == nil && !slices.Contains(groups, rel.Group) {
 			groups = append(groups, rel.Group)
-			queries = append(queries, wire.Text(`SELECT cleave.require_not_handed($1, $2) WHERE cleave.epoch($2) OPERATOR(pg_catalog.<=) 0`,
-				tx.cluster.token(), strconv.Itoa(rel.Group)))
+			group := strconv.Itoa(rel.Group) // in the text, since cleave.epoch would look its sequence up each time
+			queries = append(queries, wire.Text(`SELECT cleave.require_not_handed($1, `+group+`)
+				WHERE pg_catalog.pg_sequence_last_value('cleave.epoch_`+group+`') OPERATOR(pg_catalog.<=) 0`, tx.cluster.token()))
 		}
 	}
 	return queries
