@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"log/slog"
 	"slices"
 	"time"
 
@@ -108,9 +109,10 @@ func (tx *Tx) CutUntilSnapshot(p *Participant, tables []string) (confirm func() 
 	select {
 	case <-closed:
 		return func() bool { end(); return <-verdict == nil }, nil
-	case <-verdict:
+	case err := <-verdict:
+		slog.Debug("a write has got no cut", "error", err)
 		end()
-		return nil, cmp.Or[error](context.Cause(tx.ctx), ErrOutOfOrder)
+		return nil, cmp.Or(context.Cause(tx.ctx), error(ErrOutOfOrder))
 	}
 }
 
