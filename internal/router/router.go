@@ -31,7 +31,7 @@ import (
 	"cleave/internal/store/pool"
 )
 
-// fewRouters cost a store no more by renewing their own leases than a coordinator would by extending them.
+// fewRouters cost a store no more by renewing their own leases and taking their own cuts than a coordinator would.
 const fewRouters = 4
 
 // Router follows a cluster's stores, and can commit batches in them.
@@ -67,6 +67,7 @@ func Run(ctx context.Context, c *config.Cluster, name string, process *serve.Pro
 	r.hot.Share(r.coordinators)
 	if len(c.Routers) > fewRouters {
 		r.Stores().ExtendThrough(r.coordinators.Call)
+		r.shared.Transactions.Cutter().Share(r.coordinators)
 	}
 	go failed.Run(life)
 	process.Handle("GET "+serve.HotRowsPage, http.HandlerFunc(r.hot.ShowHotRows))
@@ -97,6 +98,9 @@ func (r *Router) Stores() *store.Set { return r.shared.Stores }
 
 // ServeHotRows has a coordinator's server keep the routers' queue.
 func (r *Router) ServeHotRows(server *rpc.Server) { r.hot.ServeQueue(server) }
+
+// ServeCuts has it take cuts for them.
+func (r *Router) ServeCuts(server *rpc.Server) { r.shared.Transactions.Cutter().Serve(server) }
 
 // BatchHeldUp says whether a commit in this process's queue waits for a lock.
 func (r *Router) BatchHeldUp(ctx context.Context) bool { return r.hot.HeldUp(ctx) }

@@ -16,12 +16,14 @@ import (
 	"slices"
 	"strconv"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
 	"cleave/internal/base/combine"
+	"cleave/internal/base/rpc"
 	"cleave/internal/commit/barrier"
 	"cleave/internal/commit/xact"
 	"cleave/internal/pg/sqlstate"
@@ -53,8 +55,10 @@ type Cutter struct {
 	barrier *barrier.Barrier
 	marker  *xact.Marker
 
-	moments chan struct{} // has room for mostMoments
-	pacer   pacer
+	moments, lasting chan struct{} // each has room for mostMoments
+	pacer            pacer
+	coordinators     atomic.Pointer[rpc.Client] // nil unless they take its Moments
+	lent             lent
 
 	mu     sync.Mutex
 	lanes  map[string]*combine.Lane[Moment] // by the stores read
@@ -76,8 +80,8 @@ type reader struct {
 func New(stores *store.Set, b *barrier.Barrier) *Cutter {
 	return &Cutter{
 		stores: stores, barrier: b, marker: xact.NewMarker(stores),
-		moments: make(chan struct{}, mostMoments), lanes: map[string]*combine.Lane[Moment]{},
-		queues: map[string][]*reader{},
+		moments: make(chan struct{}, mostMoments), lasting: make(chan struct{}, mostMoments),
+		lanes: map[string]*combine.Lane[Moment]{}, queues: map[string][]*reader{},
 	}
 }
 

@@ -20,17 +20,21 @@ import (
 )
 
 // Commits wait for the slowest of a cut's readers. So where one snapshot in each store will do, the cut exports those, and any
-// number of readers import them once the gates are open again.
+// number of readers import them once the gates are open again. See models/moment.pml.
 
-// mostMoments bounds the connections that keep snapshots for readers who have not come back.
-const mostMoments = 16
+const (
+	// mostMoments bounds the connections that keep snapshots for readers who have not come back. As many more may keep lasting ones.
+	mostMoments = 16
+	// lastingLimit is how long those are kept.
+	lastingLimit = store.HoldLimit
+)
 
-var exportSQL = fmt.Sprintf(`BEGIN ISOLATION LEVEL REPEATABLE READ; SET LOCAL idle_in_transaction_session_timeout = %d; SELECT pg_export_snapshot()`,
-	(4 * longestLimit).Milliseconds())
+const exportSQL = `BEGIN ISOLATION LEVEL REPEATABLE READ; SET LOCAL idle_in_transaction_session_timeout = %d; SELECT pg_export_snapshot()`
 
-// Moment is the snapshots of one cut. They can be imported until the last reader leaves, and for longestLimit at most.
+// Moment is the snapshots of one cut. They can be imported until the last reader leaves, and for longestLimit at most unless it Lasts.
 type Moment struct {
 	tables  []xact.Table
+	lasts   bool // until the cut, whether any reader would like that
 	exports store.ByStore[export]
 	readers atomic.Int32
 	wanted  context.Context
@@ -38,22 +42,36 @@ type Moment struct {
 }
 
 type export struct {
+	snapshot
 	grant *store.Grant
 	conn  *pgxpool.Conn
-	name  string
 }
 
-// Import returns the statement that gives a transaction a store's snapshot, and the only primary on which that name is good.
-func (m *Moment) Import(at *store.Store) (string, *store.Primary) {
-	e := m.exports.Of(at)
-	return "SET TRANSACTION SNAPSHOT " + literal.Text(e.name), e.grant.Primary
+// A snapshot's name is good in one run of one server. Another may have given it again.
+type snapshot struct {
+	Name string
+	Run  int64
 }
+
+// Import returns the statement that gives a transaction the snapshot of a primary's store, or false if that was taken on another.
+func (m *Moment) Import(on *store.Primary) (string, bool) {
+	e := m.exports.Of(on.Store)
+	return "SET TRANSACTION SNAPSHOT " + literal.Text(e.Name), e.Run == on.Run()
+}
+
+// Lasts says whether its readers have seconds to come for their snapshots.
+func (m *Moment) Lasts() bool { return m.lasts }
 
 // Leave is called once by each reader.
 func (m *Moment) Leave() {
 	if m.readers.Add(-1) == 0 {
 		m.end()
 	}
+}
+
+// LastingMoment is Moment, and asks for one that Lasts.
+func (c *Cutter) LastingMoment(ctx context.Context, tables []xact.Table) (*Moment, error) {
+	return c.Moment(ctx, tables, func(m *Moment) { m.lasts = true })
 }
 
 // Moment returns one after the call, at which the tables show whole transactions only. It fails as Do does, or with ErrDisbanded.
@@ -102,6 +120,10 @@ func (c *Cutter) laneFor(key string) *combine.Lane[Moment] {
 	if c.lanes[key] == nil {
 		c.lanes[key] = &combine.Lane[Moment]{Width: 1, Run: func(m *Moment) (combine.Pace, error) {
 			began := time.Now()
+			m.Leave()
+			if rest, taken := c.askCoordinator(m); taken {
+				return combine.Pace{Unhurried: time.Since(began) + rest}, nil
+			}
 			err := c.export(m)
 			return combine.Pace{Unhurried: time.Since(began) + c.pacer.restLeft(key, true)}, err
 		}}
@@ -110,8 +132,7 @@ func (c *Cutter) laneFor(key string) *combine.Lane[Moment] {
 }
 
 func (c *Cutter) export(m *Moment) error {
-	m.Leave()
-	c.moments <- struct{}{}
+	room := c.takeRoom(m)
 	tries := 0
 	err := c.do(m.wanted, m.tables, false, func(ctx context.Context) error {
 		if tries++; tries > 1 && c.lacksDecider(m.tables) {
@@ -122,13 +143,34 @@ func (c *Cutter) export(m *Moment) error {
 	if err != nil {
 		m.end()
 	}
-	timer := time.AfterFunc(longestLimit, m.end)
+	timer := time.AfterFunc(m.limit(), m.end)
 	context.AfterFunc(m.wanted, func() {
 		timer.Stop()
 		_ = m.each(func(_ *store.Store, e *export) error { e.release(); return nil })
-		<-c.moments
+		<-room
 	})
 	return err
+}
+
+// takeRoom returns the channel that counts a Moment. It never waits for those that last.
+func (c *Cutter) takeRoom(m *Moment) chan struct{} {
+	if m.lasts {
+		select {
+		case c.lasting <- struct{}{}:
+			return c.lasting
+		default:
+			m.lasts = false
+		}
+	}
+	c.moments <- struct{}{}
+	return c.moments
+}
+
+func (m *Moment) limit() time.Duration {
+	if m.lasts {
+		return lastingLimit
+	}
+	return longestLimit
 }
 
 // connect comes before each try, so that no commit waits for a login.
@@ -148,11 +190,11 @@ func (m *Moment) snapshot(ctx context.Context) error {
 	ctx, cancel := context.WithTimeout(ctx, longestLimit)
 	defer cancel()
 	err := m.each(func(at *store.Store, e *export) error {
-		results, err := e.conn.Conn().PgConn().Exec(ctx, exportSQL).ReadAll()
+		results, err := e.conn.Conn().PgConn().Exec(ctx, fmt.Sprintf(exportSQL, (m.limit()+3*longestLimit).Milliseconds())).ReadAll()
 		if err != nil {
 			return err
 		}
-		e.name = string(results[len(results)-1].Rows[0][0])
+		e.snapshot = snapshot{string(results[len(results)-1].Rows[0][0]), e.grant.Run()}
 		return at.Vouch(ctx, e.grant)
 	})
 	if err != nil {

@@ -23,6 +23,7 @@ func coordinatorCommand(a *app) *cobra.Command {
 		defer batches.Close()
 		co := coordinator.New(r.cluster, batches.Stores())
 		batches.ServeHotRows(co.RPC)
+		batches.ServeCuts(co.RPC)
 		co.HeldUp = batches.BatchHeldUp
 		r.Ready(nil)
 		self := slices.IndexFunc(r.cluster.Coordinators, func(p config.Process) bool { return p.Name == r.name })

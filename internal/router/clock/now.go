@@ -105,6 +105,9 @@ func (c *Clock) ShareAgain(r *state.Request) error {
 // Undone follows a rollback to a savepoint of the router's own, which may take away what a participant has been told.
 func (c *Clock) Undone(p *txn.Participant) { c.heard.Forget(p) }
 
+// Timekeeper returns the participant whose own time is the transaction's, or nil.
+func (c *Clock) Timekeeper() *txn.Participant { return c.from }
+
 // Time returns the transaction's, in binary format, or nil until that is known.
 func (c *Clock) Time() []byte { return c.now }
 
@@ -344,7 +347,7 @@ func (c *Clock) chooseClock(r *state.Request) error {
 			break
 		}
 		fallthrough
-	case likely || tx.BegunAt(at) || c.Pinned[at] != nil || tx.Isolation == txn.RepeatableRead: // which begins in every store
+	case likely || tx.BegunAt(at) || c.Pinned[at] != nil || tx.Isolation == txn.RepeatableRead: // which may not ask a reserve
 		c.from = tx.Participant(at)
 		err := c.readClock()
 		c.unused = true

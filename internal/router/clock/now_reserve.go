@@ -32,8 +32,10 @@ func (c *Clock) foreseen() (stores []*store.Store) {
 	return stores
 }
 
-// mayReserve is false where the session has its own connection.
-func (c *Clock) mayReserve(at *store.Store) bool { return !c.Tx.Alone && c.Pinned[at] == nil }
+// mayReserve is false where the session has its own connection, or has a snapshot waiting.
+func (c *Clock) mayReserve(at *store.Store) bool {
+	return !c.Tx.Alone && c.Pinned[at] == nil && !c.Tx.SharesCut()
+}
 
 // mayAskTime is false where a reserve's snapshot would come too early.
 func (c *Clock) mayAskTime() bool {

@@ -36,11 +36,16 @@ func (x *Executor) Try(r *state.Request) (string, error) {
 	if len(homes) > 1 && 0 < r.Version && r.Version < x.CurrentCatalog().Schema { // an earlier step has waited for a lease; one store would notice by itself
 		return "", &AgainError{Cause: errOutdated, AsSent: true}
 	}
-	if err := cmp.Or(x.Tx.Isolate(r.Plan, r.Alone, homes), x.enterForHold(r), x.enterForHiddenReads(r, homes[0])); err != nil {
+	if err = x.Tx.Isolate(r.Plan, r.Alone, homes); errors.Is(err, txn.ErrMovedAtCut) {
+		x.Tx.LeaveGroups(t.entered)
+		return "", &AgainError{Cause: err}
+	}
+	if err := cmp.Or(err, x.enterForHold(r), x.enterForHiddenReads(r, homes[0])); err != nil {
 		return "", err
 	}
 	stuck := x.stuckGroups(r, homes, t.entered)
 	t.homes, t.untouched, t.marked = homes, x.Untouched(homes), x.bookmarkRead(r, homes, stuck != nil)
+	t.untouched = t.untouched || t.marked == nil && x.Tx.OnlyImporting(homes)
 	tag, err := x.Confirming(x.runsOf(r, homes), func() (string, error) {
 		return x.excludingChildren(homes, r, func() (string, error) { return x.runGivingWay(stuck, homes, r) })
 	})

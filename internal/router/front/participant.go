@@ -2,7 +2,9 @@ package front
 
 import (
 	"slices"
+	"strings"
 
+	"cleave/internal/base/shortcut"
 	"cleave/internal/pg/wire"
 	"cleave/internal/router/state"
 	"cleave/internal/router/txn"
@@ -50,6 +52,29 @@ func (b borrower) KeepsLocks(p *txn.Participant) bool { return b.s.PinUnforeseen
 func (b borrower) ModeMayEnd() bool {
 	open := b.s.Tx.Savepoints()
 	return open != nil && slices.ContainsFunc(b.s.Tx.Log[open[0]:], func(l state.Logged) bool { return l.Mode })
+}
+
+// Importer is false where the log could not be replayed after a snapshot, as one SET TRANSACTION can that changes no more than the level.
+func (b borrower) Importer() (txn.Importer, bool) {
+	s, modes := b.s, 0
+	for _, l := range s.Tx.Log {
+		if sql := strings.ToLower(l.Query.SQL); l.Mode && (modes > 0 || strings.Contains(sql, "deferrable") || strings.Contains(sql, "write") || strings.Contains(sql, "read_only")) {
+			return txn.Importer{}, false
+		} else if l.Mode {
+			modes++
+		}
+	}
+	return txn.Importer{
+		Login: s.Login, Settings: s.Settings, SetsMode: modes > 0, Timekeeper: s.Clock.Timekeeper(),
+		KeepAwake: s.Env.Timeouts.IdleInTransaction > 0,
+	}, !s.Off.Has(shortcut.SharedCuts)
+}
+
+func (b borrower) Adopted(by txn.Importer, conn *pool.Conn) bool {
+	s := b.s
+	s.GiveBodiesIn(conn.Primary.Store, conn.Primary)
+	s.Keeper.NoteDefaults(conn.Defaults)
+	return s.Settings == by.Settings || s.Defaults.Changed(conn.Defaults) == nil
 }
 
 func (b borrower) Opened(p *txn.Participant) {

@@ -155,7 +155,7 @@ func (tx *Tx) QueueOwed(p *Participant, queries []wire.Query) {
 	conn, last := p.conn, -1
 	for i := range queries {
 		if queries[i].Shielded {
-			last = i
+			last, p.nested = i, true
 		}
 	}
 	for i := range queries {

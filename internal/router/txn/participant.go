@@ -50,6 +50,9 @@ type progress struct {
 
 	begun     bool
 	reserved  bool // see Reserve
+	nested    bool // it has been sent a savepoint of the client's
+	imported  bool // its transaction has the snapshot of a shared cut, or will by its next pipeline
+	importing bool // that pipeline has yet to be answered
 	ordered   bool // see OrderSnapshot
 	onCut     bool // its SERIALIZABLE transaction's snapshot is of one moment with the others that say so
 	spare     bool // it has only taken a snapshot, in case that is needed, so its store's fate does not matter
@@ -107,6 +110,11 @@ func (p *Participant) CannotPrepare() bool {
 
 // Connect gives the participant a connection to a primary whose lease runs.
 func (tx *Tx) Connect(p *Participant) error {
+	if p.conn == nil && tx.imports != nil {
+		if err := tx.adopt(p); err != nil {
+			return err
+		}
+	}
 	if p.conn == nil {
 		if err := tx.borrow(p); err != nil {
 			return err
@@ -188,12 +196,19 @@ func (tx *Tx) Open(p *Participant) error {
 	tx.queueReplan(p)
 	p.opened++
 	replays := len(p.owed) > 0 || !p.begun
-	if !p.begun {
-		if p.reserved {
-			tx.noteHeld(p.Store, p.conn)
-		} else {
-			p.conn.QueueSilent(&wire.Query{SQL: tx.Begin})
+	var snapshot []wire.Query
+	if tx.imports != nil {
+		var err error
+		if snapshot, err = tx.importFor(p); err != nil {
+			return err
 		}
+	}
+	if p.reserved {
+		tx.noteHeld(p.Store, p.conn)
+	} else if !p.begun {
+		p.conn.QueueSilent(&wire.Query{SQL: tx.Begin})
+	}
+	if tx.QueueOwed(p, snapshot); !p.begun {
 		p.begun, p.reserved = true, false
 		tx.session.CatchUp(p)
 	}
@@ -225,6 +240,9 @@ func (tx *Tx) Receive(p *Participant, sink wire.Sink) error {
 	err := p.conn.Receive(sink)
 	if tx.session.Answered(p.conn); p.conn.Misbound && !p.Lost() {
 		err = tx.explainMisbound(p, err)
+	}
+	if p.importing {
+		err = tx.noteImport(p, err)
 	}
 	return err
 }
@@ -314,7 +332,7 @@ func (tx *Tx) Release(p *Participant) {
 		tx.endReserve(p)
 		return
 	}
-	if p.notePrimary(); p.Soiled {
+	if p.notePrimary(); p.Soiled || p.importing { // which has not been sent
 		p.conn.Close()
 	}
 	if tx.ChangedSchema {

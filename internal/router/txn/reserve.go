@@ -27,17 +27,21 @@ func (tx *Tx) endReserve(p *Participant) {
 	}
 	p.conn, p.progress = nil, progress{}
 	tx.session.Dropped(p)
-	rollBack := func() {
-		ctx, cancel := context.WithTimeout(tx.cluster.life, store.HoldLimit)
-		defer cancel()
-		_, _ = conn.Exec(ctx, rollbackQuery) // a connection that fails this is closed
-	}
 	if conn.Pinned() {
-		rollBack()
-		return
+		tx.rollBack(conn)
+	} else {
+		go tx.rollBackAside(conn)
 	}
-	go func() {
-		rollBack()
-		conn.Release()
-	}()
+}
+
+func (tx *Tx) rollBack(conn *pool.Conn) {
+	ctx, cancel := context.WithTimeout(tx.cluster.life, store.HoldLimit)
+	defer cancel()
+	_, _ = conn.Exec(ctx, rollbackQuery) // a connection that fails this is closed
+}
+
+// rollBackAside gives back a connection that no participant has.
+func (tx *Tx) rollBackAside(conn *pool.Conn) {
+	tx.rollBack(conn)
+	tx.GiveBack(conn)
 }

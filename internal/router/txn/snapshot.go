@@ -5,7 +5,6 @@ import (
 	"errors"
 	"slices"
 
-	"github.com/jackc/pgx/v5/pgconn"
 	"golang.org/x/sync/errgroup"
 
 	"cleave/internal/commit/cut"
@@ -29,15 +28,42 @@ func (tx *Tx) Isolate(plan *analyze.Plan, alone bool, homes []*store.Store) erro
 	case tx.Isolation != RepeatableRead || alone && (len(homes) == 1 || !plan.MayWrite):
 		return nil
 	case tx.Frozen == nil:
-		if err := tx.freeze(); err != nil {
+		if err := tx.freezeFor(plan); err != nil {
 			return err
 		}
 	}
 	for _, at := range homes {
-		if len(tx.Frozen.Owners) > 1 && !tx.Participant(at).begun {
-			return errMissed(at)
+		if p := tx.Participant(at); len(tx.Frozen.Owners) > 1 && !p.begun {
+			if err := tx.beginOnMoment(p); err != nil {
+				return err
+			}
 		}
 	}
+	return nil
+}
+
+// ErrMovedAtCut says that a transaction's first query must be routed again. It has no snapshots.
+var ErrMovedAtCut = errors.New("a table moved while the transaction waited for its snapshots")
+
+// freezeFor is freeze for a statement that has been routed. If one of its tables has flipped before the cut, the old owner's snapshot
+// lacks what the others show.
+func (tx *Tx) freezeFor(plan *analyze.Plan) error {
+	routed, restartable := tx.View, len(tx.Begun()) == 0
+	if err := tx.freeze(); err != nil || len(routed.Owners) == 1 {
+		return err
+	}
+	for _, rel := range plan.Reads {
+		_, err := tx.Locate(rel, false)
+		if err != nil && restartable && tx.View.Epochs != routed.Epochs {
+			tx.DropAll(tx.Begun())
+			tx.endImports()
+			tx.Frozen = nil
+			return ErrMovedAtCut
+		} else if err != nil {
+			return err
+		}
+	}
+	tx.View = routed // which goes with the plan
 	return nil
 }
 
@@ -66,13 +92,13 @@ func (tx *Tx) BeforeSnapshot(p *Participant) error {
 	return nil
 }
 
-// freeze takes a snapshot in every store that is up, on one cut.
+// freeze gives the transaction a snapshot of every store that is up, on one cut.
 func (tx *Tx) freeze() (err error) {
 	tx.cluster.stores.WakeAll()
 	frozen := tx.View
 	if len(frozen.Owners) == 1 {
 		err = tx.PassBarrier(tx.Participant(frozen.Owners[0])) // another store may have decided for it, and owned nothing since
-	} else {
+	} else if err = tx.shareCut(frozen.Owners); errors.Is(err, errNotShared) {
 		err = tx.snapshotTogether(tx.ctx, frozen.Owners, len(tx.Begun()) == 0)
 	}
 	if err == nil {
@@ -211,8 +237,8 @@ func (tx *Tx) ShareMoment(moment *cut.Moment, participants []*Participant, table
 }
 
 func (tx *Tx) beginAt(moment *cut.Moment, p *Participant, first func(*Participant) error) error {
-	sql, on := moment.Import(p.Store)
-	if on != p.conn.Primary {
+	sql, good := moment.Import(p.conn.Primary)
+	if !good {
 		return ErrMomentGone
 	}
 	p.owed = slices.Insert(p.owed, 0, wire.Query{SQL: sql, Once: true})
@@ -223,7 +249,7 @@ func (tx *Tx) beginAt(moment *cut.Moment, p *Participant, first func(*Participan
 	if p.conn.TxStatus == 'I' { // nothing has been sent
 		p.conn.Close()
 	}
-	if e, ok := errors.AsType[*pgconn.PgError](err); ok && e.File == "snapmgr.c" {
+	if isFailedImport(err) {
 		return ErrMomentGone
 	}
 	return err

@@ -68,6 +68,9 @@ func NewCluster(life context.Context, tracker *view.Tracker, pools *pool.Pools, 
 // ForBatches returns what the process's batches must share with its other transactions.
 func (c *Cluster) ForBatches() (*xact.Committer, *barrier.Barrier) { return c.committer, c.barrier }
 
+// Cutter is the process's own.
+func (c *Cluster) Cutter() *cut.Cutter { return c.cutter }
+
 // Session is whoever a Tx runs for. It knows what the connections must be like, and the Tx knows when.
 type Session interface {
 	// Borrow returns a connection with the session's login and settings. One that comes with an error is taken too.
@@ -92,6 +95,10 @@ type Session interface {
 	KeepsLocks(*Participant) bool
 	// ModeMayEnd says whether a SET TRANSACTION has run under a savepoint that is still open.
 	ModeMayEnd() bool
+	// Importer says how the transaction begins on a cut that it shares, or false if it needs one of its own.
+	Importer() (Importer, bool)
+	// Adopted is told of a connection that was lent to that Importer, and says whether it still suits the session.
+	Adopted(Importer, *pool.Conn) bool
 	// Dropped says that a participant has been rolled back, to begin again.
 	Dropped(*Participant)
 }
@@ -128,6 +135,7 @@ type Traits struct {
 	Frozen    *view.View   // the view when its snapshots were taken, unless it is READ COMMITTED
 	SerialAt  *store.Store // the one store whose tables a SERIALIZABLE transaction uses
 	reach     reach
+	imports   *imports // nil unless it shares a cut
 
 	Untranslated    bool // for now it sends and reads no OID, so it need not wait for a store's map of them
 	ChangedSchema   bool
@@ -196,6 +204,9 @@ func (tx *Tx) Owe(q wire.Query, except *Participant) {
 func (tx *Tx) Forget() {
 	for _, p := range tx.participants {
 		tx.Release(p)
+	}
+	if tx.imports != nil {
+		tx.endImports()
 	}
 	tx.LeaveGroups(0)
 	tx.reads.forget()

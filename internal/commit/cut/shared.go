@@ -1,0 +1,142 @@
+package cut
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"log/slog"
+	"strconv"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"cleave/internal/base/rpc"
+	"cleave/internal/commit/xact"
+	"cleave/internal/store"
+)
+
+// Where routers are many, a coordinator takes their Moments, and each router is one reader of those. So the gates close no more often
+// for a hundred than for one. A router asks after its own readers have, and takes the cut itself if it gets no Moment.
+
+// The calls end with the version of their messages.
+const (
+	momentMethod = "moment/1"
+	leaveMethod  = "leave-moment/1"
+)
+
+// sharedPatience is how long a coordinator tries. It may be cut off from a store that the router reaches.
+const sharedPatience = 1500 * time.Millisecond
+
+var errOtherFormat = errors.New("the router is of another version")
+
+type momentRequest struct {
+	Format int
+	Tables map[string][]string // by store
+	Lasts  bool
+}
+
+type momentReply struct {
+	Loan      uint64
+	Snapshots map[string]snapshot // by store
+	Lasts     bool
+	Took      time.Duration
+	Rest      time.Duration // until the next cut
+}
+
+// Share has a coordinator take this process's Moments from now on.
+func (c *Cutter) Share(coordinators *rpc.Client) { c.coordinators.Store(coordinators) }
+
+// askCoordinator returns how long the router can gather readers, and still be in time for the next cut.
+func (c *Cutter) askCoordinator(m *Moment) (rest time.Duration, taken bool) {
+	coordinators := c.coordinators.Load()
+	if coordinators == nil || m.wanted.Err() != nil {
+		return 0, false
+	}
+	request, read := momentRequest{store.Format, map[string][]string{}, m.lasts}, []int{}
+	for _, t := range m.tables {
+		request.Tables[t.Store.Name], read = append(request.Tables[t.Store.Name], t.Name), append(read, t.Store.Index)
+	}
+	peer := coordinators.Choose(read...)
+	if peer == nil {
+		return 0, false
+	}
+	var reply momentReply
+	text, _ := json.Marshal(request) // strings cannot fail
+	asked := time.Now()
+	text, err := peer.Call(c.stores.Context(), momentMethod, text)
+	if err == nil {
+		err = json.Unmarshal(text, &reply)
+	}
+	if err != nil {
+		slog.Debug("a coordinator has taken no cut", "error", err)
+		return 0, false
+	}
+	for _, t := range m.tables {
+		m.exports.Of(t.Store).snapshot = reply.Snapshots[t.Store.Name]
+	}
+	m.lasts = reply.Lasts
+	context.AfterFunc(m.wanted, func() { peer.Tell(leaveMethod, strconv.AppendUint(nil, reply.Loan, 10)) })
+	roundTrip := time.Since(asked) - reply.Took
+	return reply.Rest - 2*roundTrip - time.Millisecond, true
+}
+
+// lent is the Moments that a coordinator keeps for routers. One whose router is out of touch runs to its limit, since that may be
+// only slow.
+type lent struct {
+	last    atomic.Uint64
+	moments sync.Map // by loan
+}
+
+// Serve has a coordinator's server take Moments for routers.
+func (c *Cutter) Serve(server *rpc.Server) {
+	server.Handle(momentMethod, c.lend)
+	server.Handle(leaveMethod, func(_ context.Context, request []byte) ([]byte, error) {
+		loan, err := strconv.ParseUint(string(request), 10, 64)
+		c.lent.leave(loan)
+		return nil, err
+	})
+}
+
+func (c *Cutter) lend(ctx context.Context, text []byte) ([]byte, error) {
+	began := time.Now()
+	var request momentRequest
+	if err := json.Unmarshal(text, &request); err != nil {
+		return nil, err
+	} else if request.Format != store.Format {
+		return nil, errOtherFormat
+	}
+	var tables []xact.Table
+	for name, names := range request.Tables {
+		at, err := c.stores.Get(name)
+		if err != nil {
+			return nil, err
+		}
+		for _, table := range names {
+			tables = append(tables, xact.Table{Store: at, Name: table})
+		}
+	}
+	ctx, cancel := context.WithTimeout(ctx, sharedPatience)
+	defer cancel()
+	m, err := c.Moment(ctx, tables, func(m *Moment) { m.lasts = m.lasts || request.Lasts })
+	if err != nil {
+		return nil, err
+	}
+	reply := momentReply{c.lent.add(m), map[string]snapshot{}, m.lasts, time.Since(began), c.pacer.restLeft(c.keyOf(tables), true)}
+	for _, t := range tables {
+		reply.Snapshots[t.Store.Name] = m.exports.Of(t.Store).snapshot
+	}
+	return json.Marshal(reply)
+}
+
+func (l *lent) add(m *Moment) uint64 {
+	loan := l.last.Add(1)
+	l.moments.Store(loan, m)
+	context.AfterFunc(m.wanted, func() { l.moments.Delete(loan) })
+	return loan
+}
+
+func (l *lent) leave(loan uint64) {
+	if m, found := l.moments.LoadAndDelete(loan); found {
+		m.(*Moment).Leave() //nolint:forcetypeassert // the map holds nothing else
+	}
+}
