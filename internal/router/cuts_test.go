@@ -50,29 +50,11 @@ func TestTransactionsShareCuts(t *testing.T) {
 				begin, `BEGIN; SET TRANSACTION ISOLATION LEVEL REPEATABLE READ, READ ONLY; SET LOCAL work_mem = '8MB'`,
 				begin + `; SAVEPOINT first; SET CONSTRAINTS ALL DEFERRED`,
 			}[i%3]
-			readers.Go(func() error {
-				for round := range 8 {
-					var before int
-					seen := make([]int, 3)
-					err := conn.QueryRow(t.Context(), `SELECT n FROM a`).Scan(&before)
-					for step, sql := range []string{opening, fmt.Sprintf(`SAVEPOINT s; SELECT pg_sleep(%d * 0.06)`, round%3), `ROLLBACK TO s`} {
-						if err == nil {
-							_, err = conn.Exec(t.Context(), sql)
-						}
-						if err == nil {
-							err = conn.QueryRow(t.Context(), `SELECT n FROM `+"abc"[(i+step)%3:][:1]).Scan(&seen[step])
-						}
-					}
-					if err != nil {
-						return err
-					}
-					assert.Equal(t, []int{seen[0], seen[0], seen[0]}, seen)
-					assert.GreaterOrEqual(t, seen[0], before)
-					if _, err := conn.Exec(t.Context(), `COMMIT`); err != nil {
-						return err
-					}
+			readers.Go(func() (err error) {
+				for round := 0; round < 8 && err == nil; round++ {
+					err = auditThreeStores(t, conn, opening, i, round%3)
 				}
-				return nil
+				return err
 			})
 		}
 		err := readers.Wait()
@@ -128,4 +110,26 @@ func TestTransactionsShareCuts(t *testing.T) {
 		_, err := reader.Exec(t.Context(), `TABLE c`)
 		require.Equal(t, sqlstate.Retry, sqlstate.Of(err), err)
 	})
+}
+
+// auditThreeStores reads tables a, b and c from any one on, with a pause before the second.
+func auditThreeStores(t *testing.T, conn *pgx.Conn, opening string, first, pause int) error {
+	var before int
+	seen := make([]int, 3)
+	err := conn.QueryRow(t.Context(), `SELECT n FROM a`).Scan(&before)
+	for step, sql := range []string{opening, fmt.Sprintf(`SAVEPOINT s; SELECT pg_sleep(%d * 0.06)`, pause), `ROLLBACK TO s`} {
+		if err == nil {
+			_, err = conn.Exec(t.Context(), sql)
+		}
+		if err == nil {
+			err = conn.QueryRow(t.Context(), `SELECT n FROM `+"abc"[(first+step)%3:][:1]).Scan(&seen[step])
+		}
+	}
+	if err != nil {
+		return err
+	}
+	assert.Equal(t, []int{seen[0], seen[0], seen[0]}, seen)
+	assert.GreaterOrEqual(t, seen[0], before)
+	_, err = conn.Exec(t.Context(), `COMMIT`)
+	return err
 }

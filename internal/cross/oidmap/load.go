@@ -15,13 +15,14 @@ import (
 
 // Maps keeps a Map for each store but the first.
 type Maps struct {
+	life    context.Context
 	first   *store.Store
 	latest  store.ByStore[atomic.Pointer[loaded]]
 	loading store.ByStore[sync.Mutex]
 
 	mu           sync.Mutex
-	firstNames   map[string]object
-	firstVersion int64 // of the schema when they were read
+	firstNames   *listing
+	firstVersion int64 // of the schema, as a lease showed it before they were read
 }
 
 type loaded struct {
@@ -29,6 +30,15 @@ type loaded struct {
 	schema uint64
 	// retry is set if the two stores differed, as they do for a moment while a schema change commits.
 	retry time.Time
+	// sure is the primary that it was read from, unless the two stores may have been at different versions of the schema.
+	sure    *store.Primary
+	renewal sync.Once
+}
+
+// A listing is a store's objects by name, and its schema's version under the same snapshot.
+type listing struct {
+	objects map[string]object
+	version int64
 }
 
 type object struct {
@@ -42,7 +52,7 @@ type object struct {
 // New returns maps that are loaded when they are first needed. What they need of the first store is read ahead, so that
 // work in the others goes on while that is down.
 func New(stores *store.Set) *Maps {
-	ms := &Maps{first: stores.First()}
+	ms := &Maps{life: stores.Context(), first: stores.First()}
 	seeded := func(s *store.Store) bool { g := s.Last(); return g != nil && g.State.Seeded }
 	go func() {
 		for ctx := stores.Context(); stores.Tick(ctx, readAheadEvery); {
@@ -56,7 +66,7 @@ func New(stores *store.Set) *Maps {
 
 const readAheadEvery = 20 * time.Millisecond
 
-func (ms *Maps) readFirst(ctx context.Context) (map[string]object, error) {
+func (ms *Maps) readFirst(ctx context.Context) (*listing, error) {
 	ms.mu.Lock()
 	defer ms.mu.Unlock()
 	g := ms.first.Last()
@@ -99,6 +109,14 @@ func (l *loaded) serves(schema uint64) bool {
 }
 
 func (ms *Maps) load(ctx context.Context, s *store.Store) (*loaded, error) {
+	before, err := ms.readFirst(ctx)
+	if err != nil {
+		return nil, err
+	}
+	g, err := s.Await(ctx)
+	if err != nil {
+		return nil, err
+	}
 	changing, err := hasPreparedDDL(ctx, s)
 	if err != nil {
 		return nil, err
@@ -107,15 +125,18 @@ func (ms *Maps) load(ctx context.Context, s *store.Store) (*loaded, error) {
 	if err != nil {
 		return nil, err
 	}
-	inFirst, err := ms.readFirst(ctx) // last, since it is being read ahead
+	inFirst, err := ms.readFirst(ctx) // again, since it is being read ahead
 	if err != nil {
 		return nil, err
 	}
-	m, matched := match(inFirst, names)
+	m, matched := match(inFirst.objects, names.objects)
 	l := &loaded{Map: m}
+	if !changing && inFirst == before && names.version <= inFirst.version {
+		l.sure = g.Primary
+	}
 	if changing { // the same names may be about to mean other objects
 		l.retry = time.Now().Add(readAheadEvery)
-	} else if matched < max(len(names), len(inFirst)) {
+	} else if matched < max(len(names.objects), len(inFirst.objects)) {
 		l.retry = time.Now().Add(5 * time.Second)
 	}
 	return l, nil
@@ -159,12 +180,13 @@ const ObjectsSQL = `
 		FROM pg_catalog.pg_class c JOIN schemas n ON n.oid = c.relnamespace WHERE c.oid >= 16384 AND relkind IN ('r', 'p', 'v', 'm', 'f', 'i', 'I', 'S')
 	) objects (name, oid, kind, base, columns)`
 
-func objects(ctx context.Context, s *store.Store) (byName map[string]object, _ error) {
+func objects(ctx context.Context, s *store.Store) (*listing, error) {
+	l := &listing{}
 	db, err := s.Pool(ctx)
 	if err == nil {
-		err = db.QueryRow(ctx, ObjectsSQL).Scan(&byName)
+		err = db.QueryRow(ctx, `SELECT (`+ObjectsSQL+`), version - regroupings FROM cleave.catalog`).Scan(&l.objects, &l.version)
 	}
-	return byName, err
+	return l, err
 }
 
 // Between makes a map from the answers of the first store and of another to ObjectsSQL.

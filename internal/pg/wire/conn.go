@@ -64,6 +64,9 @@ type Translator interface {
 	Value(typeOID uint32, value []byte)
 }
 
+// fallible is a Translator that may have to fetch what it lacks. Its failure ends the connection.
+type fallible interface{ Err() error }
+
 // Dial connects to the server that target names, and logs in with login in place of target's own user.
 func Dial(ctx context.Context, target *pgconn.Config, login auth.Login) (*Conn, error) {
 	return DialWith(ctx, target, login, nil)

@@ -63,12 +63,8 @@ func (r *reception) take(kind byte, body []byte) error {
 			return err
 		})
 	default:
-		if s.kind == layout {
-			r.takeLayout(kind, body)
-			return nil
-		}
-		if r.Translator != nil && s.kind != collect {
-			r.translate(kind, body)
+		if err := r.translate(s, kind, body); err != nil || s.kind == layout {
+			return err
 		}
 		if kind == 'T' {
 			setOrigins(body, s.origins)
@@ -108,8 +104,11 @@ func (r *reception) notice(s *step, e *pgconn.PgError) {
 	}
 }
 
-func (r *reception) translate(kind byte, body []byte) {
+func (r *reception) translate(s *step, kind byte, body []byte) error {
 	switch {
+	case s.kind == layout:
+		r.takeLayout(kind, body)
+	case r.Translator == nil || s.kind == collect:
 	case kind == 't':
 		r.Translator.ParameterDescription(body)
 	case kind == 'T':
@@ -124,6 +123,10 @@ func (r *reception) translate(kind byte, body []byte) {
 			}
 		}
 	}
+	if t, may := r.Translator.(fallible); may {
+		return t.Err()
+	}
+	return nil
 }
 
 // PostgreSQL sends each row of a binary COPY as one message, the first with the header, in the form of a DataRow.

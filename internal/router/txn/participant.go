@@ -141,7 +141,7 @@ func (tx *Tx) translate(conn *pool.Conn, at *store.Store) error {
 	if at.Index == 0 || tx.Untranslated {
 		return nil
 	}
-	m, err := tx.cluster.oids.Get(tx.ctx, at, tx.SchemaStamp())
+	m, err := tx.cluster.oids.Translator(tx.ctx, conn.Primary, tx.SchemaStamp())
 	if err == nil {
 		conn.Translator = m
 	}
