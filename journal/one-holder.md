@@ -24,14 +24,21 @@ A separate `expire` ignores the option `expire-auto`, so that is read from `pgba
 ## An expire that wakes
 
 An `expire` whose machine is paused after it has read `backup.info` removes its successor's backups, if it wakes before its supervisor ends it. It keeps the backups that it knew, and all the log after them.
-So points are lost only if those have expired meanwhile, or the log has a gap. Keep two full backups. This is open.
+So points were lost if those had expired meanwhile, or the log had a gap.
 
 | Option | Verdict |
 | --- | --- |
 | A fence in the repository | Nothing is read or written between its listing and its removals. |
 | A timer that kills it, and a successor that waits that out | A paused machine's clock may stop too. |
 | Note each expiry in the store, and expire nothing while an earlier one may live | A machine that never returns would stop all expiry, and a gap still loses points. |
-| `expire --dry-run`, and `repo-rm` of only what is older than this primary's own backup | It would be sure, since such a name is never needed again. But it goes by the text of a log, and leaves `backup.info` wrong until the next backup. Not built. |
+| Remove only what is older than this primary's own backup | A primary that is cut off can take a backup that is newer than its successor's. |
+| **`expire --dry-run`, a replicated write, and then `repo-rm` of what it named** | Chosen. The write shows that there was no successor when the list was made, so nothing on it is a successor's, however late it goes. |
+
+It has two costs. It goes by the text of a log, in which a line that is not understood leaves its files. And `backup.info` lists an expired backup until the next backup mends it.
+`annotate` would mend it at once, but a paused one would write an old list over the successor's. The log goes by the ranges that the dry run keeps, since it names only the last of several folders that it would remove.
+`cleave pgbackrest NODE -- backup` and `expire` take the same way.
+
+A paused `backup` can still write its old list. That removes no file, and the primary's next backup lists them again.
 
 ## Two repositories
 

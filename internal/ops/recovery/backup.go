@@ -45,7 +45,7 @@ func (k *keeper) backUp(ctx context.Context, self *node.Report, held *holding, b
 	if err := badPages(held, b); err != nil {
 		return err
 	}
-	return k.expire(ctx, held)
+	return k.expireAfterBackup(ctx, self, held)
 }
 
 // takeBackup resumes no backup, since that may have been of another node, and pgBackRest would go by the files' sizes and times.
@@ -91,17 +91,6 @@ func (k *keeper) kindFor(ctx context.Context, held *holding) (string, error) {
 		break
 	}
 	return "full", nil
-}
-
-func (k *keeper) expire(ctx context.Context, held *holding) error {
-	options, err := login(ctx, k.cluster, k.store, k.node)
-	if err != nil {
-		return err
-	}
-	if wanted, err := options.ExpiresAfterBackup(ctx); !wanted {
-		return err
-	}
-	return options.Do(ctx, "expire", fmt.Sprint("--repo=", held.repo.Key))
 }
 
 func badPages(held *holding, b pgbackrest.Backup) error {

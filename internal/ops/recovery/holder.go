@@ -45,16 +45,16 @@ func duringTerm(ctx context.Context, c *config.Cluster, n config.Node, term uint
 
 // Run runs one of pgBackRest's commands for a node of this machine.
 func Run(ctx context.Context, c *config.Cluster, name string, args []string, stdout, stderr io.Writer) error {
-	sc, i, err := node.Find(c, name)
+	k, err := newKeeper(c, name)
 	if err != nil {
 		return err
 	}
-	options, err := login(ctx, c, sc, sc.Nodes[i])
+	options, err := login(ctx, c, k.store, k.node)
 	if err != nil {
 		return err
 	}
-	run := func(ctx context.Context) error {
-		cmd := options.With("log-level-stderr", "info").Command(ctx, args...)
+	run := func(ctx context.Context, more ...string) error {
+		cmd := options.With("log-level-stderr", "info").Command(ctx, slices.Concat(args, more)...)
 		cmd.Stdout, cmd.Stderr = stdout, stderr
 		return cmd.Run()
 	}
@@ -62,11 +62,29 @@ func Run(ctx context.Context, c *config.Cluster, name string, args []string, std
 	if !slices.Contains(exclusive, command) {
 		return run(ctx)
 	}
-	self, err := node.Status(ctx, c, sc.Nodes[i])
+	self, err := node.Status(ctx, c, k.node)
 	if err != nil || self.Role != node.Primary {
-		return fmt.Errorf("%s is not the primary of store %s, and %s could spoil a backup that the primary is taking; run it for the primary", name, sc.Name, command)
+		return fmt.Errorf("%s is not the primary of store %s, and %s could spoil a backup that the primary is taking; run it for the primary", name, k.store.Name, command)
 	}
-	return duringTerm(ctx, c, sc.Nodes[i], self.Term, run)
+	return duringTerm(ctx, c, k.node, self.Term, func(ctx context.Context) (err error) {
+		expire := k.expire
+		switch {
+		case command == "expire" && !slices.Contains(args, "--dry-run"):
+			err = run(ctx, "--dry-run") // which checks the options, and shows what goes
+		case command == "backup" && !slices.Contains(args, "--no-expire-auto"):
+			if !slices.Contains(args, "--expire-auto") {
+				expire = k.expireAfterBackup
+			}
+			args = slices.DeleteFunc(args, func(arg string) bool { return arg == "--expire-auto" })
+			err = run(ctx, "--no-expire-auto")
+		default:
+			return run(ctx)
+		}
+		if err != nil {
+			return err
+		}
+		return k.eachRepository(ctx, self, args, func(held *holding, retention []string) error { return expire(ctx, self, held, retention...) })
+	})
 }
 
 // commandOf passes over options. Their values may be words of their own, so it looks for the commands that matter, and for those that

@@ -36,15 +36,22 @@ type keeper struct {
 	failed   map[int]failedBackup
 }
 
+func newKeeper(c *config.Cluster, name string) (*keeper, error) {
+	sc, i, err := node.Find(c, name)
+	if err != nil {
+		return nil, err
+	}
+	repo, err := Open(c, c.Archive.Name)
+	return &keeper{cluster: c, store: sc, node: sc.Nodes[i], repo: repo, segments: postgres.SegmentsOf(sc.Nodes[i])}, err
+}
+
 // KeepBackups runs beside a node until ctx ends, if the cluster has an archive. A primary backs its store up and fills the
 // gaps in its archived log, and a standby learns which log it need not keep.
 func KeepBackups(ctx context.Context, c *config.Cluster, name string) {
-	repo, err := Open(c, c.Archive.Name)
+	k, err := newKeeper(c, name)
 	if err != nil {
 		return
 	}
-	sc, i, _ := node.Find(c, name)
-	k := &keeper{cluster: c, store: sc, node: sc.Nodes[i], repo: repo, segments: postgres.SegmentsOf(sc.Nodes[i])}
 	repeat(ctx, "back up the store", func() error {
 		self, err := node.Status(ctx, c, k.node)
 		switch {

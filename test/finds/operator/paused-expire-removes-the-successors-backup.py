@@ -1,9 +1,8 @@
 #!/usr/bin/python3
-# Expected to fail.
 """A primary's machine is paused while its `expire` runs. Its successor takes a full backup, which is the only one kept, and confirms a point. The machine wakes,
-and `expire` removes that backup before its supervisor can end it. The point is lost.
+and the removal goes on before its supervisor can end it. The point must stay, and the old backups must still go.
 
-Cause: pgBackRest removes each backup that was not in backup.info when it read that, and a repository has nothing to fence it with. CONTROL=1 ends it unwoken.
+pgBackRest removes each backup that was not in backup.info when it read that, and a repository has nothing to fence it with. CONTROL=1 ends it unwoken.
 """
 import fcntl
 import os
@@ -21,25 +20,33 @@ def state():
 with repository() as conf, cluster("shared", routers=1) as c:
     folder = conf.parent
     conf.write_text(conf.read_text().replace("retention-full=2", "retention-full=1"))
-    (folder / "hold").touch()
-    wrap_pgbackrest(c, folder, f'[ "$1" = expire ] && mv {folder}/hold {folder}/held.$$ 2>/dev/null && kill -STOP $$')
+    (folder / "hold-expire").touch()
+    (folder / "hold-repo-rm").touch()
+    wrap_pgbackrest(c, folder, f'mv {folder}/hold-$1 {folder}/held-$1.$$ 2>/dev/null && kill -STOP $$')
     start_archive(c, conf)
-    pid = int(until(lambda: next(folder.glob("held.*")), 200).suffix[1:])
+    pid = int(until(lambda: next(folder.glob("held-expire.*")), 200).suffix[1:])
     c.paused.append(pid)
     until(lambda: state() == "T")
     whole(c)
     old = c.primary("shared")["name"]
     machine = c.pids(old)
 
-    # A lease on the draft of backup.info holds it just after it has read that file.
-    draft = folder / "files/backup/live-shared/backup.info.pgbackrest.tmp"
+    backups = folder / "files/backup/live-shared"
+    (backups / "20200101-000000F").mkdir()  # so that there is something to remove
+    os.chown(backups / "20200101-000000F", backups.stat().st_uid, -1)
+
+    # It is held between its reading and its first change: by a lease on the draft of backup.info, or as it starts to remove.
+    draft = backups / "backup.info.pgbackrest.tmp"
     draft.touch()
     os.chown(draft, draft.parent.stat().st_uid, -1)
     signal.signal(signal.SIGIO, signal.SIG_IGN)
     with draft.open() as lease:
         fcntl.fcntl(lease, fcntl.F_SETLEASE, fcntl.F_RDLCK)
         send([pid], signal.SIGCONT)
-        until(lambda: fcntl.fcntl(lease, fcntl.F_GETLEASE) == fcntl.F_UNLCK)
+        until(lambda: fcntl.fcntl(lease, fcntl.F_GETLEASE) == fcntl.F_UNLCK or next(folder.glob("held-repo-rm.*")))
+        for held in folder.glob("held-repo-rm.*"):
+            pid = int(held.suffix[1:])
+            c.paused.append(pid)
         c.paused += machine
         send([pid, *machine], signal.SIGSTOP)
         until(lambda: state() == "T")
@@ -51,4 +58,5 @@ with repository() as conf, cluster("shared", routers=1) as c:
     point = until(lambda: try_point(c), 200)
     send([pid], signal.SIGKILL if CONTROL else signal.SIGCONT)
     until(lambda: state() == "Z")
-    verdict(point in (got := listed(c)), f"expected the confirmed point {point} in the list, got {got}")
+    got, left = listed(c), [path.name for path in backups.glob("*F")]
+    verdict(point in got and len(left) == 1, f"expected the confirmed point {point} in the list and one backup, got {got} and {left}")
