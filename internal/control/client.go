@@ -6,12 +6,15 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"net"
 	"sync/atomic"
+	"syscall"
 	"time"
 
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	clientv3 "go.etcd.io/etcd/client/v3"
 	"go.uber.org/zap"
+	"golang.org/x/sys/unix"
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/backoff"
 	"google.golang.org/grpc/codes"
@@ -65,10 +68,23 @@ func Dial(c *config.Cluster, addr string) (*clientv3.Client, error) {
 		DialOptions: []grpc.DialOption{
 			grpc.WithConnectParams(grpc.ConnectParams{Backoff: reconnect, MinConnectTimeout: callTimeout}),
 			grpc.WithNoProxy(),
+			grpc.WithContextDialer(connect),
 			grpc.WithChainUnaryInterceptor(failFast),
 			grpc.WithAuthority(secret.ServerName),
 		},
 	})
+}
+
+// connect gives up a connection whose packets go unacknowledged. After a cut, TCP would send them again only after as long as the
+// cut has lasted, and a new connection is there at once.
+func connect(ctx context.Context, addr string) (net.Conn, error) {
+	dialer := net.Dialer{Timeout: attemptTimeout, KeepAliveConfig: net.KeepAliveConfig{Enable: true, Idle: leaseTTL, Interval: attemptTimeout}}
+	dialer.Control = func(_, _ string, raw syscall.RawConn) (err error) {
+		return errors.Join(raw.Control(func(fd uintptr) {
+			err = unix.SetsockoptInt(int(fd), unix.IPPROTO_TCP, unix.TCP_USER_TIMEOUT, int(leaseTTL.Milliseconds()))
+		}), err)
+	}
+	return dialer.DialContext(ctx, "tcp", addr)
 }
 
 // failFast makes a call to a member that is down fail at once, where etcd's client would wait for the member.

@@ -78,7 +78,9 @@ func (w *worker) withLock(ctx context.Context, patience time.Duration) {
 	keeper.Go(func() {
 		defer stop()
 		for err == nil {
+			w.unlocked.Store(false)
 			<-held.Done()
+			w.unlocked.Store(true)
 			release()
 			held, release, err = w.relock(ctx, key)
 		}
@@ -87,6 +89,12 @@ func (w *worker) withLock(ctx context.Context, patience time.Duration) {
 	w.work(ctx)
 	stop()
 	keeper.Wait()
+}
+
+// giveWay follows the loss of the stream to another mover. One whose lock has lapsed does not take it back, as the other may have the lock.
+func (w *worker) giveWay(ctx context.Context) {
+	for w.unlocked.Load() && sleep.For(ctx, retryEvery) {
+	}
 }
 
 func (w *worker) relock(ctx context.Context, key string) (context.Context, func(), error) {

@@ -7,6 +7,7 @@ import (
 	"log/slog"
 	"reflect"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -39,7 +40,8 @@ type worker struct {
 	mover   string
 	name    string
 
-	stageBegan time.Time // as far as this mover has seen; only work's goroutine uses it
+	stageBegan time.Time   // as far as this mover has seen; only work's goroutine uses it
+	unlocked   atomic.Bool // the job's lock has lapsed
 
 	mu      sync.Mutex
 	job     control.Record[Job]
@@ -76,6 +78,9 @@ func (w *worker) work(ctx context.Context) {
 		if err != nil {
 			w.say("trying again after: " + failures.Problem())
 			sleep.For(stage, retryEvery)
+		}
+		if errors.Is(err, replicate.ErrSuperseded) {
+			w.giveWay(stage)
 		}
 		stop()
 	}

@@ -1,11 +1,10 @@
 #!/usr/bin/python3
-# Expected to fail, by a race.
 # Judges time.
 """The mover that has a group's job is cut off for 30 s, and the other takes the job. When the network is back, the first reaches the stores at once, but the control members
 only after TCP's next retransmission, about 22 s later. Until then it takes the job to be its own, and the two keep ending each other's connections. A flip waits for as long.
 
 Breaks docs/architecture.md ("Any mover can take over any move"). No data is harmed, and no client waits.
-Cause: Dial in internal/control/client.go sets no keepalive or user timeout, and a mover that cannot reach the control members takes its group back from one that can.
+Its cause was: Dial in internal/control/client.go sets no keepalive or user timeout, and a mover that cannot reach the control members takes its group back from one that can.
 It needs root, ip and nft. CONTROL=1 kills that mover instead."""
 import threading
 import time
