@@ -54,6 +54,7 @@ type peerReport struct {
 	Members  []string        `json:"members"`
 	Election election.Report `json:"election"`
 	Offer    uint32          `json:"offer,omitempty"` // see supervisor.offer
+	Secrets  string          `json:"secrets"`         // the fingerprint of those in force
 
 	heardAt time.Time
 }
@@ -124,7 +125,7 @@ func (s *supervisor) report() peerReport {
 	case r.Role == Joining && s.agent.trouble != nil:
 		r.Detail = s.agent.trouble.Error()
 	}
-	return peerReport{r, members(s.store), e, s.offer(e), time.Time{}}
+	return peerReport{r, members(s.store), e, s.offer(e), s.cluster.Secrets().Fingerprint(), time.Time{}}
 }
 
 // handOver stops the primary cleanly, so that its standbys have equal logs and the named one wins the next election.

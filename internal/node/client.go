@@ -95,17 +95,30 @@ func (c *client) status(ctx context.Context, sc config.Store, index int) (*peerR
 
 // Status asks a node's supervisor for its report.
 func Status(ctx context.Context, c *config.Cluster, n config.Node) (*Report, error) {
+	r, err := askOnce(ctx, c, n)
+	if err != nil {
+		return nil, err
+	}
+	return &r.Report, nil
+}
+
+// Secrets asks it for the fingerprint of its secrets.
+func Secrets(ctx context.Context, c *config.Cluster, n config.Node) (string, error) {
+	r, err := askOnce(ctx, c, n)
+	if err != nil {
+		return "", err
+	}
+	return r.Secrets, nil
+}
+
+func askOnce(ctx context.Context, c *config.Cluster, n config.Node) (*peerReport, error) {
 	sc, index, err := Find(c, n.Name)
 	if err != nil {
 		return nil, err
 	}
 	client := newClient(c)
 	defer client.close()
-	r, err := client.status(ctx, sc, index)
-	if err != nil {
-		return nil, err
-	}
-	return &r.Report, nil
+	return client.status(ctx, sc, index)
 }
 
 // Ready returns why a node is not a primary or a standby with a vote, or nil.

@@ -2,7 +2,9 @@
 package config
 
 import (
+	"cmp"
 	"sync/atomic"
+	"time"
 
 	"cleave/internal/base/secret"
 )
@@ -27,6 +29,8 @@ type Cluster struct {
 	Control      []Control     `yaml:"control"`
 	Pool         Pool          `yaml:"pool,omitempty"`
 	HotRows      HotRows       `yaml:"hot_rows,omitempty"`
+	LogSlow      time.Duration `yaml:"log_slow,omitempty"` // routers log the statements that take longer; none by default
+	Drain        time.Duration `yaml:"drain,omitempty"`
 	Archive      Archive       `yaml:"archive,omitempty"`
 	RowVersions  []string      `yaml:"row_versions,omitempty"` // patterns for the tables whose xmin is only a row's version
 
@@ -34,6 +38,14 @@ type Cluster struct {
 	edition *atomic.Pointer[edition] // see Watch
 	node    *atomic.Pointer[string]  // see KeepNode
 }
+
+// HasOnlyStores says whether the file is that of a store which has been released to its team.
+func (c *Cluster) HasOnlyStores() bool {
+	return len(c.Routers)+len(c.Coordinators)+len(c.Movers)+len(c.Control) == 0
+}
+
+// DrainTime is how long a router that is stopped serves its clients, once it takes no new ones.
+func (c *Cluster) DrainTime() time.Duration { return cmp.Or(c.Drain, 30*time.Second) }
 
 // Store is a managed group of nodes, or an external database with its own failover.
 type Store struct {

@@ -31,6 +31,9 @@ func (c *Cluster) validate(root yamlfile.Place) {
 	for i, s := range c.Stores {
 		v.store(root.Key("stores").Item(i), s)
 	}
+	if c.Drain < 0 {
+		root.Key("drain").Errorf("drain must not be negative")
+	}
 	for i, r := range c.Routers {
 		at := root.Key("routers").Item(i)
 		v.process(at, r.Name, r.HTTP)

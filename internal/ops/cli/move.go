@@ -43,10 +43,14 @@ func (a *app) order(cmd *cobra.Command, give func(ctx context.Context, c *mover.
 			show = a.caller.Progress
 		}
 		client := &mover.Client{Show: func(job mover.Job, p mover.Progress) { show(progressText(job, p)) }}
-		if client.Stores, err = store.Open(c, nil); err != nil {
-			return err
+		if !c.HasOnlyStores() {
+			if client.Stores, err = store.Open(c, nil); err != nil {
+				return err
+			}
+			defer client.Stores.Close()
+		} else if cmd.Name() != rotateName { // opening a released store would put cleave's schema back
+			return errors.New("the cluster file names only stores; this command needs a cluster with movers and control members")
 		}
-		defer client.Stores.Close()
 		if client.Control, err = control.Open(c); err != nil {
 			return err
 		}

@@ -11,9 +11,11 @@ import (
 
 func init() { commands = append(commands, rotateCommand) }
 
+const rotateName = "rotate-secret"
+
 func rotateCommand(a *app) *cobra.Command {
 	cmd := &cobra.Command{
-		Use:   "rotate-secret",
+		Use:   rotateName,
 		Short: "Give the running cluster a new secret",
 		Long:  "It rewrites the secret file three times. After each it waits until you have copied that to the other machines.",
 		Args:  cobra.NoArgs,

@@ -27,10 +27,12 @@ func statusCommand(a *app) *cobra.Command {
 			if src.Cluster, err = a.cluster(); err != nil {
 				return err
 			}
-			if src.Stores, err = store.Inspect(src.Cluster); err != nil {
-				return err
+			if !src.Cluster.HasOnlyStores() {
+				if src.Stores, err = store.Inspect(src.Cluster); err != nil {
+					return err
+				}
+				defer src.Stores.Close()
 			}
-			defer src.Stores.Close()
 			if src.Control, err = control.Open(src.Cluster); err != nil {
 				return err
 			}

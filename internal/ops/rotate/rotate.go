@@ -75,6 +75,17 @@ func (r Rotation) Run(ctx context.Context) error {
 }
 
 func (r Rotation) step(ctx context.Context, ring secret.Ring) error {
+	ready := r.readyStores
+	if r.Cluster.HasOnlyStores() {
+		ready = r.readyReleased
+	}
+	if err := ready(ctx, ring); err != nil {
+		return err
+	}
+	return replace(r.Cluster.SecretFile, ring.Step(secret.New()).Text()+"\n")
+}
+
+func (r Rotation) readyStores(ctx context.Context, ring secret.Ring) error {
 	first, err := r.Stores.First().AwaitBriefly(ctx)
 	if err == nil {
 		err = r.Stores.RequireWhole(first.State)
@@ -84,10 +95,7 @@ func (r Rotation) step(ctx context.Context, ring secret.Ring) error {
 			err = r.until(ctx, "store "+s.Name, func() (string, error) { return "", r.ready(ctx, s, ring) })
 		}
 	}
-	if err != nil {
-		return err
-	}
-	return replace(r.Cluster.SecretFile, ring.Step(secret.New()).Text()+"\n")
+	return err
 }
 
 // until repeats a try that fails, or that says what it is waiting for.
@@ -112,7 +120,7 @@ func (r Rotation) awaitMembers(ctx context.Context) (differed bool, _ error) {
 		if ring, _ := secret.ParseRing(strings.TrimRight(string(text), "\r\n")); err != nil || ring != r.Cluster.Secrets() {
 			return "the secret file to be read", err
 		}
-		running, err := r.Control.Processes(ctx)
+		running, err := r.running(ctx)
 		var late []string
 		for _, m := range r.Cluster.Latest().Members() {
 			switch i := slices.IndexFunc(running, func(p control.Process) bool { return p.Name == m.Name }); {
@@ -145,16 +153,19 @@ func (r Rotation) ready(ctx context.Context, s *store.Store, ring secret.Ring) e
 	}
 	var alter string
 	if !s.External {
-		verifier, err := auth.Verifier(ring.InUse.Password(), rand.Text())
-		if err != nil {
+		if alter, err = alterPassword(ring); err != nil {
 			return err
 		}
-		alter = fmt.Sprintf("ALTER ROLE %s PASSWORD %s", config.SystemUser, literal.Text(verifier))
 	}
 	if err := r.outlast(ctx, g); err != nil { // a statement may have been made with the old token
 		return err
 	}
 	return setTokens(ctx, g, ring.InUse.Token(), nil, alter)
+}
+
+func alterPassword(ring secret.Ring) (string, error) {
+	verifier, err := auth.Verifier(ring.InUse.Password(), rand.Text())
+	return fmt.Sprintf("ALTER ROLE %s PASSWORD %s", config.SystemUser, literal.Text(verifier)), err
 }
 
 // setTokens sends them by COPY, which no server logs.

@@ -117,13 +117,18 @@ func (src Source) Collect(ctx context.Context) *Status {
 	asking.Go(func() { reports = src.failures(ctx) })
 	asking.Go(func() { s.Queues = src.queues(ctx) })
 	var unarchived []string
-	asking.Go(func() { unarchived = src.archiveWarnings(ctx) })
-	groups, err := mover.Groups(ctx, src.Stores, src.Control)
+	var groups []mover.GroupStatus
+	var err error
+	if !src.Cluster.HasOnlyStores() {
+		asking.Go(func() { unarchived = src.archiveWarnings(ctx) })
+		groups, err = mover.Groups(ctx, src.Stores, src.Control)
+	}
 	asking.Wait()
 	s.Groups, s.GroupsOld = append([]mover.GroupStatus{}, groups...), err != nil
 	for i, r := range src.Cluster.Routers {
 		s.Routers[i].DSN = src.dsn(r.Addr)
 	}
+	s.explainGroups()
 	s.Problems, s.Warnings = s.problems(err), append(s.warnings(), unarchived...)
 	s.memberProblems = len(s.Problems)
 	s.Problems = append(s.Problems, s.schemaProblems()...)
@@ -194,7 +199,10 @@ func (src Source) store(ctx context.Context, index int) Store {
 			s.Nodes[i] = Node{Report: *report, DSN: src.dsn(n.Postgres)}
 		})
 	}
-	if at, err := src.Stores.Get(sc.Name); err != nil {
+	if src.Cluster.HasOnlyStores() {
+		asking.Wait()
+		s.findPrimary(ctx, sc)
+	} else if at, err := src.Stores.Get(sc.Name); err != nil {
 		s.Detail = err.Error()
 	} else if grant, err := at.Await(ctx); err != nil {
 		s.Detail = err.Error()
@@ -253,6 +261,31 @@ func (s *Store) problems() (problems []string) {
 	return problems
 }
 
+func (s *Status) isDown(store string) bool {
+	return slices.ContainsFunc(s.Stores, func(st Store) bool { return st.Name == store && st.Primary == "" })
+}
+
+func (s *Status) controlIsDown() bool {
+	down := slices.DeleteFunc(slices.Clone(s.Control), func(p Process) bool { return p.Ready })
+	return 2*len(down) > len(s.Control)
+}
+
+// explainGroups names the outage that holds a move up, in place of the error that its mover last got.
+func (s *Status) explainGroups() {
+	for i := range s.Groups {
+		g := &s.Groups[i]
+		owner, peer := cmp.Or(g.Store, g.LastStore), cmp.Or(g.Peer, g.LastPeer)
+		switch {
+		case s.isDown(owner):
+			g.Detail, g.Restarts = fmt.Sprintf("its store %s has no primary", owner), ""
+		case s.isDown(peer):
+			g.Detail, g.Restarts = fmt.Sprintf("its copy waits for store %s, which has no primary; traffic goes on", peer), ""
+		case peer != "" && s.controlIsDown():
+			g.Detail = "traffic goes on; the move waits for the control members"
+		}
+	}
+}
+
 // schemaProblems are no reason to hold up a restart.
 func (s *Status) schemaProblems() (problems []string) {
 	reversible := slices.ContainsFunc(s.Groups, func(g mover.GroupStatus) bool { return g.Phase == "flipped" })
@@ -277,8 +310,11 @@ func (s *Status) problems(groupsErr error) []string {
 			problems = append(problems, fmt.Sprintf("%s: %s", p.Name, p.Detail))
 		}
 	}
+	if s.controlIsDown() {
+		problems = append(problems, "most control members are down; traffic goes on, and moves wait until all have been started")
+	}
 	for _, g := range s.Groups {
-		if slices.ContainsFunc(s.Stores, func(st Store) bool { return st.Name == g.LastStore && st.Primary == "" }) {
+		if s.isDown(g.LastStore) {
 			problems = append(problems, fmt.Sprintf("group %s is unavailable, because its store %s is", g.Name, g.LastStore))
 		}
 		if g.Fault != "" {
@@ -323,7 +359,7 @@ func (s *Status) warnings() []string {
 		if step := map[string]string{"following": "flip", "flipped": "reversal"}[g.Phase]; step != "" && g.LagMS != nil && *g.LagMS > longLagMS {
 			warnings = append(warnings, fmt.Sprintf("the copy of group %s in store %s is %.0f s behind, and a %s must wait for it", g.Name, g.Peer, *g.LagMS/1000, step))
 		}
-		if g.Phase == mover.UnknownPhase && g.LastStore == "" {
+		if g.Phase == mover.UnknownPhase && g.LastStore == "" && !s.controlIsDown() {
 			warnings = append(warnings, "the phase of group "+g.Name+" is unknown: its store or the control members did not answer in time, or its job is lost")
 		}
 	}

@@ -13,9 +13,11 @@ import (
 	"cleave/internal/move/traffic"
 	"cleave/internal/pg/sqlstate"
 	"cleave/internal/router/failures"
+	"cleave/internal/router/txn"
 	"cleave/internal/sql/analyze"
 	"cleave/internal/sql/catalog"
 	"cleave/internal/sql/txtime"
+	"cleave/internal/store"
 )
 
 // Attempt is what an error is judged by. It lasts from a statement's start until the next one's or the client's turn,
@@ -51,17 +53,29 @@ func (s *Session) CountError(cause error, told *pgconn.PgError) {
 			}
 		}
 	}
-	for _, at := range s.Stores.All() {
-		select {
-		case <-at.Down(): // which explains the error better than any flip
-			for name := range f.Epochs {
-				f.Epochs[name] = 0
-			}
-		default:
+	if s.comesOfOutage(cause, told) { // which explains it better than any flip
+		for name := range f.Epochs {
+			f.Epochs[name] = 0
 		}
 	}
 	slog.Debug("a client gets an error of cleave's", "sqlstate", told.Code, "statement", f.Statement, "error", told.Message, "detail", told.Detail)
 	s.Failures.Add(f)
+}
+
+// comesOfOutage says whether a store is down, or the transaction has lost one, if only to a failover that is long over.
+func (s *Session) comesOfOutage(cause error, told *pgconn.PgError) bool {
+	if txn.IsLost(cause) || errors.Is(cause, store.ErrDeposed) || errors.Is(cause, store.ErrUnreplicated) || strings.HasPrefix(sqlstate.Of(cause), "57P") ||
+		told.Code == sqlstate.OutcomeUnknown {
+		return true
+	}
+	return slices.ContainsFunc(s.Stores.All(), func(at *store.Store) bool {
+		select {
+		case <-at.Down():
+			return true
+		default:
+			return false
+		}
+	})
 }
 
 // IsOwnError is causedByCleave for an error that the client has yet to be told.
