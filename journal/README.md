@@ -120,6 +120,7 @@ One entry for each design decision: the problem, the options with their numbers,
 | Entry | Question |
 | --- | --- |
 | [failover](failover.md) | How does a store replace its primary and lose nothing? |
+| [restarts](restarts.md) | What spares clients a router that is stopped or cut off? |
 | [slow-node](slow-node.md) | When is a slow primary replaced? |
 | [leases](leases.md) | How do routers know the primaries and the owners? |
 | [lost-router](lost-router.md) | What does a lost router cost the others? |

@@ -44,8 +44,8 @@ type Router struct {
 	stop         context.CancelFunc
 }
 
-// Run serves the router of that name until ctx ends. Orders carries out the commands of teams.
-func Run(ctx context.Context, c *config.Cluster, name string, process *serve.Process, orders order.Handler) error {
+// Run serves the router of that name until ctx ends, and then drains it until hurry does. Orders carries out the commands of teams.
+func Run(ctx, hurry context.Context, c *config.Cluster, name string, process *serve.Process, orders order.Handler) error {
 	rank := slices.IndexFunc(c.Routers, func(r config.Router) bool { return r.Name == name })
 	self := c.Routers[rank]
 	listener, err := net.Listen("tcp", config.Bound(self.Addr))
@@ -75,7 +75,13 @@ func Run(ctx context.Context, c *config.Cluster, name string, process *serve.Pro
 	all := r.shared
 	process.Handle("GET "+trial.Page, trial.Runner{Samples: all.Samples, Tracker: all.Tracker, Pools: all.Pools, OIDs: all.OIDs, Token: all.Token})
 	process.Ready(clients.Ready)
-	clients.Serve(ctx, listener)
+	taking, stop := context.WithCancel(hurry)
+	defer stop()
+	defer context.AfterFunc(ctx, func() {
+		clients.Drain(taking)
+		stop()
+	})()
+	clients.Serve(taking, listener)
 	return nil
 }
 

@@ -72,6 +72,7 @@ func callUntil(ctx context.Context, servers []server, event func(*call) context.
 type calls struct {
 	mu     sync.Mutex
 	byNode map[*pgxpool.Config]*call
+	heard  sync.Map // when each last answered a search
 }
 
 func (s server) call() *call {

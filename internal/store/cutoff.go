@@ -6,14 +6,13 @@ import (
 	"log/slog"
 	"slices"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"cleave/internal/base/sleep"
 	"cleave/internal/base/timing"
 )
 
-// Work waits out a failover, since the standbys answer meanwhile. A router that hears from no server at all is cut off itself, which
+// Work waits out a failover, since the standbys answer meanwhile. A router that can reach no store is cut off itself, which
 // nobody will mend in a moment. So it fails its clients' work in time for them to turn to another.
 
 const silenceStep = 50 * time.Millisecond
@@ -25,8 +24,6 @@ type reach struct {
 	mu   sync.Mutex
 	lost chan struct{}
 	is   bool
-
-	heard atomic.Pointer[time.Time] // when a standby last answered, which spares the servers a call
 }
 
 // CutOff returns a channel that is closed once this router is cut off.
@@ -36,7 +33,8 @@ func (set *Set) CutOff() <-chan struct{} {
 	return set.reach.lost
 }
 
-func (set *Set) isCutOff() bool {
+// IsCutOff says whether it is so now.
+func (set *Set) IsCutOff() bool {
 	set.reach.mu.Lock()
 	defer set.reach.mu.Unlock()
 	return set.reach.is
@@ -58,10 +56,10 @@ func (r *reach) note(cutOff bool) {
 func (set *Set) watchReach(ctx context.Context) {
 	go set.Each(ctx, func(ctx context.Context, s *Store) { s.watchReach(ctx) })
 	for set.Tick(ctx, silenceStep) {
-		if heard := set.reach.heard.Load(); !set.silent() || heard != nil && time.Since(*heard) < timing.SuspectAfter && !set.isCutOff() {
+		if !set.silent() {
 			continue
 		}
-		if anyAnswers(ctx, set.All()...) || !set.silent() {
+		if set.isInReach(ctx) || !set.silent() {
 			set.reach.note(false)
 			sleep.For(ctx, set.First().callPause())
 			continue

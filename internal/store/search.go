@@ -97,7 +97,7 @@ func (s *search) awaitPromotion(life context.Context) (seen sighting, err error)
 		if err != nil {
 			return seen, err
 		}
-		s.set.reach.heard.Store(new(time.Now()))
+		server{s.Store, s.node}.noteHeard()
 		if !seen.fed {
 			unfed = time.Now()
 		}

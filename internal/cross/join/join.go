@@ -76,8 +76,12 @@ type Request struct {
 	// Hold keeps the writers of some tables out until the statement ends. It returns the id of the transaction that does so, or "".
 	Hold func(ctx context.Context, store int, tables []string) string
 
-	blind bool  // the values are unknown
-	lists []int // the parameters, from 0, that stand for a long list
+	// Fetched, if set, is told the rows of each fetch.
+	Fetched func(rows uint64)
+
+	comments string // the client's, which go with each query that the stores are sent for it
+	blind    bool   // the values are unknown
+	lists    []int  // the parameters, from 0, that stand for a long list
 }
 
 // Rewrite fetches the rows that a statement needs. It returns the store that must now run it, and the query to run
@@ -92,6 +96,7 @@ func Rewrite(ctx context.Context, r Request) (home int, q wire.Query, err error)
 	r.Query.SQL = r.Statement.SQL
 	general := r
 	general.generalize()
+	general.Query.SQL, general.comments = analyze.SplitComments(general.Query.SQL) // which may differ each time, and need no plan of their own
 
 	plans, key := plansOf(r.Statement.Plan), general.key()
 	p, known := plans.Get(key)

@@ -238,7 +238,13 @@ func (r *runner) closings(p *plan, step int) map[int]*wire.Batch {
 }
 
 func (r *runner) queueFetch(to *wire.Batch, f *fetch, run *fetching) {
-	keep := func(result wire.Result) error { return run.keep(f, result) }
+	keep := func(result wire.Result) error {
+		err := run.keep(f, result)
+		if err == nil && r.Fetched != nil {
+			r.Fetched(run.count())
+		}
+		return err
+	}
 	queue := func(statements ...statement) {
 		for _, s := range statements {
 			to.Queue(r.bind(s, run), nil)
@@ -255,7 +261,7 @@ func (r *runner) queueFetch(to *wire.Batch, f *fetch, run *fetching) {
 		queue(f.query)
 	}
 	queue(f.before...)
-	to.Queue(wire.Query{SQL: "FETCH " + f.cursor, ResultFormats: binary, Once: true}, keep)
+	to.Queue(wire.Query{SQL: "FETCH " + f.cursor + r.comments, ResultFormats: binary, Once: true}, keep)
 	if !f.lingers {
 		to.Queue(wire.Text("CLOSE "+f.cursor), nil)
 	}
@@ -292,6 +298,7 @@ func (r *runner) bind(s statement, run *fetching) wire.Query {
 	if s.usual != "" && s.usualFactor == r.factor {
 		q.SQL, inlined = s.usual, len(r.Query.Params)+int(factorParam)
 	}
+	q.SQL += r.comments
 	add := func(format int16, value []byte) {
 		if s.uses[len(q.Params)+1] && len(q.Params) != inlined {
 			q.Append(value, 0, format)

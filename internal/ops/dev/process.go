@@ -141,6 +141,9 @@ func (c *Cluster) Stop(name string) error {
 		return err
 	}
 	self := c.self(name)
+	if slices.Contains(c.Names(config.RoleRouter), name) {
+		self.signal(syscall.SIGINT) // which spares the wait for its clients to go
+	}
 	self.signal(syscall.SIGTERM)
 	c.tree(name).signal(syscall.SIGCONT)
 	self.awaitEnd(stopGrace)

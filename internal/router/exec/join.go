@@ -230,7 +230,8 @@ func (a *across) request(cache *analyze.Cache, r *state.Request) join.Request {
 	return join.Request{
 		Cache: cache, Statement: r.Statement, Query: r.Query, Role: a.x.Env.Role, Token: a.x.Token(),
 		Stores: a, Owner: a.owner, Home: join.Anywhere, Limit: join.DefaultLimit, Memory: &a.memory,
-		AskOfView: a.askOfView, Origins: a.origins, Mark: a.mark, Hold: a.holdStill, Careful: r.Join.Failure != nil, Unsteady: r.Join.Unsteady,
+		AskOfView: a.askOfView, Origins: a.origins, Mark: a.mark, Hold: a.holdStill, Fetched: a.x.Tx.NoteFetched,
+		Careful: r.Join.Failure != nil, Unsteady: r.Join.Unsteady,
 	}
 }
 

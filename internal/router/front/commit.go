@@ -13,6 +13,10 @@ import (
 // commit ends the transaction, one way or the other.
 func (s *session) commit() (err error) {
 	tx := &s.Tx
+	if s.Cluster.LogSlow > 0 {
+		defer s.trace("COMMIT", "")()
+		defer tx.Trace.Load().Waited("commit", time.Now())
+	}
 	if tx.Plain {
 		err = s.executor.CommitPlain()
 	} else {

@@ -3,6 +3,7 @@ package front
 import (
 	"errors"
 	"slices"
+	"time"
 
 	"github.com/jackc/pgx/v5/pgconn"
 
@@ -76,6 +77,9 @@ func (s *session) resume(r *state.Request, more func() (string, error)) (string,
 }
 
 func (s *session) run(r *state.Request, choose func(*call) program) (string, error) {
+	if s.Cluster.LogSlow > 0 {
+		defer s.trace(r.Shape, r.SQL)()
+	}
 	c := &call{Call: exec.Call{Request: r}, s: s}
 	s.executor.Enter(&c.Call)
 	defer s.executor.Leave(&c.Call)
@@ -239,6 +243,9 @@ func (c *call) takeTurn() {
 // answerOrQueue answers a statement early if it can. Otherwise it returns "", once what must not stay deferred has run, and
 // the statement has its turn on its hot rows.
 func (s *session) answerOrQueue(r *state.Request) (string, error) {
+	if t := s.Tx.Trace.Load(); t != nil {
+		defer t.Waited("hot_row", time.Now())
+	}
 	if tag, err := s.tryWithoutRunning(r); tag != "" || err != nil {
 		return tag, err
 	}

@@ -30,6 +30,7 @@ import (
 	"cleave/internal/router/sequences"
 	"cleave/internal/router/settings"
 	"cleave/internal/router/state"
+	"cleave/internal/store"
 	"cleave/internal/store/pool"
 )
 
@@ -57,11 +58,12 @@ type server struct {
 	batchPools   *pool.Pools
 	descriptions *lru.Cache[descriptionKey, *lazy.Value[*state.Description]]
 
-	taking   context.Context // ends when it takes no more clients
-	draining atomic.Bool
-	lastPID  atomic.Uint32
-	sessions sync.Map // pid -> *session
-	feeds    sync.Map // by feedKey, what cancels each
+	taking    context.Context // ends when it takes no more clients
+	stage     atomic.Int32
+	connected atomic.Int64 // clients, whether or not they have logged in
+	lastPID   atomic.Uint32
+	sessions  sync.Map // pid -> *session
+	feeds     sync.Map // by feedKey, what cancels each
 }
 
 // common is what each part keeps for all sessions.
@@ -98,9 +100,11 @@ func NewServer(router *state.Shared, self config.Router, hot *deferral.HotRows, 
 
 // Ready returns an error unless a load balancer should send it clients.
 func (r *server) Ready(context.Context) error {
-	switch {
-	case r.draining.Load():
+	switch r.router.Stores.Probe(); {
+	case r.stage.Load() != serving:
 		return errors.New("the router is stopping")
+	case r.router.Stores.IsCutOff():
+		return store.ErrCutOff
 	case r.router.Stores.Refusal() != nil:
 		return r.router.Stores.Refusal()
 	case r.router.Tracker.Latest().Catalog == nil:
@@ -124,9 +128,13 @@ func (r *server) Serve(ctx context.Context, listener net.Listener) {
 			time.Sleep(100 * time.Millisecond)
 			continue
 		}
-		clients.Go(func() { r.serveClient(socket.New(conn)) })
+		r.connected.Add(1)
+		clients.Go(func() {
+			defer r.connected.Add(-1)
+			r.serveClient(socket.New(conn))
+		})
 	}
-	r.draining.Store(true)
+	r.stage.Store(ending)
 	for _, s := range r.sessions.Range {
 		s.(*session).mail.end(errShutdown) //nolint:forcetypeassert // the map holds nothing else
 	}

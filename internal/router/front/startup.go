@@ -122,7 +122,7 @@ func (s *session) logIn(leave *func()) error {
 	s.register()
 	s.Tx.Register(s.PID)
 	sessionsOpen.Inc()
-	if s.draining.Load() {
+	if s.stage.Load() == ending {
 		return errShutdown
 	}
 	if !role.isCounted() {
@@ -192,9 +192,12 @@ func (s *session) startupParameters(f *wire.Fields, minor uint32) (map[string]st
 }
 
 func (s *session) authenticate(user string) (account, error) {
+	if err := s.turnAway(); err != nil {
+		return account{}, err
+	}
 	role, err := s.lookUp(user)
 	if err != nil {
-		return role, err
+		return role, cmp.Or(s.turnAway(), err)
 	}
 	return role, s.checkPassword(user, role)
 }
@@ -306,7 +309,7 @@ func (s *session) readAccount(ctx context.Context, user string) (role account, e
 		if errors.Is(err, pgx.ErrNoRows) {
 			return nil
 		}
-		if err != nil && ctx.Err() == nil && !strings.HasPrefix(sqlstate.Of(err), "22") { // anything but a bad name
+		if err != nil && ctx.Err() == nil && !s.Stores.IsCutOff() && !strings.HasPrefix(sqlstate.Of(err), "22") { // anything but a bad name
 			return &wire.LostError{Cause: err.Error()}
 		}
 		return err

@@ -4,8 +4,10 @@ import (
 	"bytes"
 	"crypto/tls"
 	"crypto/x509"
+	"errors"
 	"io"
 	"net"
+	"strings"
 
 	"github.com/xdg-go/scram"
 
@@ -20,6 +22,9 @@ func clientTLS(self config.Router) (*tls.Config, scram.ChannelBinding, error) {
 	cert, err := secret.SelfSigned(self.Name)
 	if self.TLSCert != "" {
 		cert, err = tls.LoadX509KeyPair(self.TLSCert, self.TLSKey)
+		if err != nil && strings.Contains(err.Error(), rsaPSS) {
+			err = errors.New("its tls_key is an RSA-PSS key, which Go's TLS cannot sign with; use an RSA, ECDSA or Ed25519 key")
+		}
 	}
 	if err != nil {
 		return nil, scram.ChannelBinding{}, err
@@ -27,6 +32,9 @@ func clientTLS(self config.Router) (*tls.Config, scram.ChannelBinding, error) {
 	binding, _ := scram.NewTLSServerEndpointBinding(&tls.ConnectionState{PeerCertificates: []*x509.Certificate{cert.Leaf}})
 	return &tls.Config{Certificates: []tls.Certificate{cert}, MinVersion: tls.VersionTLS12, NextProtos: []string{alpn}}, binding, nil
 }
+
+// rsaPSS is the identifier of such keys.
+const rsaPSS = "1.2.840.113549.1.1.10"
 
 // alpn names the protocol inside TLS.
 const alpn = "postgresql"

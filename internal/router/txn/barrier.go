@@ -127,6 +127,9 @@ func (tx *Tx) StartBarrier(p *Participant) {
 
 // PassBarrier waits for that too.
 func (tx *Tx) PassBarrier(p *Participant) error {
+	if t := tx.Trace.Load(); t != nil {
+		defer t.Waited("barrier", time.Now())
+	}
 	tx.StartBarrier(p)
 	return p.passage.Wait(tx.ctx)
 }

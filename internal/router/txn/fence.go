@@ -6,6 +6,7 @@ import (
 	"errors"
 	"slices"
 	"strconv"
+	"time"
 
 	"github.com/jackc/pgx/v5/pgconn"
 
@@ -68,6 +69,9 @@ func (tx *Tx) LocateLoneRead(rel *catalog.Relation) (*store.Store, error) {
 
 // enter returns the entry that a relation would have. If that is its group's first, the tracker has counted it.
 func (tx *Tx) enter(rel *catalog.Relation, writer bool) (entry, error) {
+	if t := tx.Trace.Load(); t != nil {
+		defer t.Waited("flip_or_failover", time.Now())
+	}
 	for _, e := range tx.entered {
 		if e.group != rel.Group {
 			continue
@@ -87,6 +91,9 @@ func (tx *Tx) enter(rel *catalog.Relation, writer bool) (entry, error) {
 	place, err := tx.cluster.tracker.Locate(tx.ctx, rel.Group, writer)
 	if err != nil {
 		return entry{}, err
+	}
+	if t := tx.Trace.Load(); t != nil {
+		t.asked(place.Store, time.Now()) // for a read that shares another session's round trip
 	}
 	tx.View = tx.cluster.tracker.Latest()
 	if place.Peer != "" {

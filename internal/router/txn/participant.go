@@ -110,6 +110,9 @@ func (p *Participant) CannotPrepare() bool {
 
 // Connect gives the participant a connection to a primary whose lease runs.
 func (tx *Tx) Connect(p *Participant) error {
+	if t := tx.Trace.Load(); t != nil {
+		defer t.Waited("connection", time.Now())
+	}
 	if p.conn == nil && tx.imports != nil {
 		if err := tx.adopt(p); err != nil {
 			return err
@@ -235,6 +238,9 @@ func (tx *Tx) Send(p *Participant, sink wire.Sink) error {
 
 // Receive is Send for a pipeline that the caller has closed.
 func (tx *Tx) Receive(p *Participant, sink wire.Sink) error {
+	if t := tx.Trace.Load(); t != nil {
+		defer t.asked(p.Store, time.Now())
+	}
 	tx.watch(p.conn)
 	defer tx.unwatch(p.conn)
 	err := p.conn.Receive(sink)

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"slices"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 
@@ -156,6 +157,9 @@ func errMissed(at *store.Store) error {
 
 // Cut calls snapshot at a moment when the tables show every cross-store transaction whole or not at all.
 func (tx *Tx) Cut(ctx context.Context, tables []xact.Table, snapshot func(context.Context) error) error {
+	if t := tx.Trace.Load(); t != nil {
+		defer t.Waited("cut", time.Now())
+	}
 	return tx.cluster.cutter.Do(ctx, tables, snapshot)
 }
 

@@ -112,8 +112,9 @@ const (
 // Tx runs one transaction after another. Only Interrupt may be called from another goroutine, unless a method says more.
 type Tx struct {
 	Traits
-	View    *view.View // as of the current statement
-	Outcome Outcome    // of the current statement; it outlasts the transaction, so the session resets it
+	View    *view.View            // as of the current statement
+	Outcome Outcome               // of the current statement; it outlasts the transaction, so the session resets it
+	Trace   atomic.Pointer[Trace] // of the current statement, if slow ones are logged
 
 	interrupts
 	cluster *Cluster

@@ -1,11 +1,10 @@
 #!/usr/bin/python3
-# Expected to fail.
 # Judges time.
 """Clients have both routers in their URL, as docs/deploy.md advises. The first is cut off from the stores, and refuses each login with an error that ends libpq's
 search, which goes on to the next host only after 57P03. So psql, and any driver that leaves the list to libpq, cannot connect at all while the second router is well.
 
 Breaks the brief's "nothing may go down" with one member lost, and docs/guarantees.md ("Let clients turn to another router then").
-Cause: the login in internal/router/front/startup.go sends store.ErrCutOff as it would for a statement. It needs root, ip and nft. CONTROL=1 stops that router instead."""
+Its cause was: the login in internal/router/front/startup.go sends store.ErrCutOff as it would for a statement. It needs root, ip and nft. CONTROL=1 stops that router instead."""
 import re
 import subprocess
 import time

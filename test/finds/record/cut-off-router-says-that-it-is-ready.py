@@ -1,11 +1,10 @@
 #!/usr/bin/python3
-# Expected to fail.
 # Judges time.
 """A router is cut off from every other member for 15 s, and then from all but the node in its own zone. It can serve nothing, but /readyz, which docs/deploy.md
 gives to load balancers, still answers 200. So a balancer goes on sending it a share of the clients, although the other router is well.
 
 Breaks the brief's "nothing may go down" with one member lost, and docs/guarantees.md ("Let clients turn to another router then").
-Cause: server.Ready in internal/router/front/server.go asks neither whether the router is cut off (store.Set.isCutOff) nor whether it holds any lease.
+Its cause was: server.Ready in internal/router/front/server.go asks neither whether the router is cut off (store.Set.isCutOff) nor whether it holds any lease.
 It needs root, ip and nft. CONTROL=1 cuts nothing."""
 import ssl
 import time
