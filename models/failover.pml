@@ -3,7 +3,8 @@
  *
  * Any node may start a term at any time, which covers every partition, pause and false suspicion. An old primary goes
  * on until it learns of a later term. Acknowledgments and votes are counted long after they were given, even if their
- * node has restarted since. One node may restart, with its own disk or an old one.
+ * node has restarted since. One node may restart, with its own disk or an old one. Or one may stop on purpose,
+ * and leave a farewell with one peer. It returns with its own disk or an old one, and may then crash and return with the disk of that stop.
  *
  * Checked: a primary is promoted with every acknowledged write, no earlier primary acknowledges one that it lacks, no
  * term has two primaries, and no router still holds a lease on an earlier primary.
@@ -12,7 +13,8 @@
  * term, so comparing logs as numbers compares their timelines and then their lengths. A rewind is one step.
  *
  * With BROKEN a restarted node keeps its vote. With BROKEN_TERM it streams without asking for the term. With
- * BROKEN_SEAL a node votes while it still streams. With BROKEN_LEASE a winner is promoted at once.
+ * BROKEN_SEAL a node votes while it still streams. With BROKEN_LEASE a winner is promoted at once. With
+ * BROKEN_END a farewell gives any disk its vote, with BROKEN_REUSE it serves two restarts, and with BROKEN_PEERS both peers get it.
  */
 #define N 3
 #define ALL 7
@@ -33,6 +35,10 @@ byte committed = 1;         /* acknowledged to clients */
 byte young;                 /* sent less than a lease ago */
 byte noisy;                 /* nodes whose logs grew less than a lease ago */
 bool restarted;
+byte parted;                /* the node that has stopped on purpose */
+byte holders;               /* of its farewell, which says these three: */
+byte lastDisk, lastTerm;
+bool wasVoter;
 
 inline stop() {
     primary[_pid] = 0; streams[_pid] = 0; replicated[_pid] = 0
@@ -60,12 +66,42 @@ inline restart() {
 #endif
 }
 
+inline part(to) {
+    parted = ME; lastDisk = disk[_pid]; lastTerm = term[_pid]; wasVoter = (voters & ME) != 0;
+#ifdef BROKEN_PEERS
+    holders = ALL & ~ME;
+#else
+    holders = 1 << ((_pid + to) % N);
+#endif
+}
+
+#ifdef BROKEN_END
+#define SAME_END true
+#else
+#define SAME_END disk[_pid] == lastDisk
+#endif
+
+/* A peer gives the farewell to the first run that asks it anything. */
+inline claim(p) {
+    if
+    :: parted == ME && holders & (1 << p) ->
+        if :: lastTerm > term[_pid] -> enter(lastTerm) :: else fi;
+        if :: wasVoter && SAME_END -> voters = voters | ME :: else fi;
+        heard[_pid] = ALL;
+#ifndef BROKEN_REUSE
+        holders = holders & ~(1 << p);
+#endif
+        if :: !holders -> lastTerm = 0; wasVoter = false :: else fi
+    :: else
+    fi
+}
+
 /* What a node may do on hearing from node p. */
 inline meet(p) {
     if
     :: d_step { term[p] > term[_pid] -> enter(term[p]) }
     :: d_step { term[p] <= term[_pid] && !(heard[_pid] & (1 << p)) ->
-            heard[_pid] = heard[_pid] | (1 << p); voted = voted | ME }
+            heard[_pid] = heard[_pid] | (1 << p); claim(p); voted = voted | ME }
     :: d_step { heard[_pid] == ALL && sealed & ME && sealed & (1 << p) && !(voted & ME) && term[p] == term[_pid] && disk[p] >= disk[_pid] &&
                 (p == _pid || backers[p] & (1 << p)) ->
             voted = voted | ME;
@@ -117,6 +153,10 @@ active [N] proctype node() {
             committed = committed | replicated[_pid] }
     :: d_step { !restarted -> restart() }
     :: d_step { !restarted -> disk[_pid] = 1; restart() }
+    :: d_step { !restarted -> part(1); restart() }
+    :: d_step { !restarted -> part(1); disk[_pid] = 1; restart() }
+    :: d_step { parted == ME -> disk[_pid] = lastDisk; restart();
+            if :: holders -> skip :: else -> parted = 0; lastDisk = 0 fi }
     od
 }
 

@@ -8,6 +8,7 @@ import (
 	"net/http"
 	"os"
 	"slices"
+	"strings"
 	"time"
 
 	"cleave/internal/base/config"
@@ -32,6 +33,7 @@ const quietLimit = time.Second
 const (
 	statusPath   = "/v1/status"
 	handOverPath = "/v1/hand-over"
+	farewellPath = "/v1/farewell"
 	unloggedPath = "/v1/unlogged"
 )
 
@@ -51,10 +53,12 @@ type Report struct {
 // peerReport is the answer at statusPath.
 type peerReport struct {
 	Report
-	Members  []string        `json:"members"`
-	Election election.Report `json:"election"`
-	Offer    uint32          `json:"offer,omitempty"` // see supervisor.offer
-	Secrets  string          `json:"secrets"`         // the fingerprint of those in force
+	Members  []string           `json:"members"`
+	Election election.Report    `json:"election"`
+	Offer    uint32             `json:"offer,omitempty"` // see supervisor.offer
+	Secrets  string             `json:"secrets"`         // the fingerprint of those in force
+	Run      string             `json:"run"`
+	Farewell *election.Farewell `json:"farewell,omitempty"` // for the peer that asks
 
 	heardAt time.Time
 }
@@ -75,7 +79,8 @@ func (s *supervisor) listen() (*http.Server, error) {
 		return nil, err
 	}
 	mux := http.NewServeMux()
-	mux.HandleFunc("GET "+statusPath, func(w http.ResponseWriter, _ *http.Request) { serve.WriteJSON(w, s.report()) })
+	mux.HandleFunc("GET "+statusPath, func(w http.ResponseWriter, r *http.Request) { serve.WriteJSON(w, s.answer(r)) })
+	mux.HandleFunc("POST "+farewellPath, s.keepFarewell)
 	mux.HandleFunc("POST "+handOverPath, func(w http.ResponseWriter, r *http.Request) {
 		if err := s.handOver(r); err != nil {
 			http.Error(w, err.Error(), http.StatusConflict)
@@ -93,7 +98,14 @@ func (s *supervisor) listen() (*http.Server, error) {
 func (s *supervisor) report() peerReport {
 	s.mu.Lock()
 	e, waiting := s.election.Report(), s.election.Waiting()
+	var missing []string
+	for _, peer := range s.election.Missing() {
+		missing = append(missing, s.store.Nodes[peer].Name)
+	}
 	s.mu.Unlock()
+	if waiting != "" && missing != nil {
+		waiting += "; it waits for " + strings.Join(missing, " and ")
+	}
 	r := Report{
 		Name: s.store.Nodes[s.self].Name, Role: Joining, Term: uint64(e.Term), Voting: e.Voter, PID: os.Getpid(),
 		Position: uint64(max(e.Reading.Position.LSN, e.Disk.End.LSN)), Detail: waiting,
@@ -125,7 +137,7 @@ func (s *supervisor) report() peerReport {
 	case r.Role == Joining && s.agent.trouble != nil:
 		r.Detail = s.agent.trouble.Error()
 	}
-	return peerReport{r, members(s.store), e, s.offer(e), s.cluster.Secrets().Fingerprint(), time.Time{}}
+	return peerReport{Report: r, Members: members(s.store), Election: e, Offer: s.offer(e), Secrets: s.cluster.Secrets().Fingerprint()}
 }
 
 // handOver stops the primary cleanly, so that its standbys have equal logs and the named one wins the next election.

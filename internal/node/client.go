@@ -78,8 +78,12 @@ func (w watched) Read(into []byte) (int, error) {
 
 // status asks a node of a store for its report.
 func (c *client) status(ctx context.Context, sc config.Store, index int) (*peerReport, error) {
+	return c.statusAt(ctx, sc, index, statusPath)
+}
+
+func (c *client) statusAt(ctx context.Context, sc config.Store, index int, path string) (*peerReport, error) {
 	n := sc.Nodes[index]
-	body, err := c.call(ctx, http.MethodGet, n, statusPath)
+	body, err := c.call(ctx, http.MethodGet, n, path)
 	if err != nil {
 		return nil, err
 	}

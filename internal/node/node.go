@@ -6,6 +6,7 @@ package node
 
 import (
 	"context"
+	"crypto/rand"
 	"errors"
 	"fmt"
 	"log/slog"
@@ -41,15 +42,17 @@ type supervisor struct {
 	cluster *config.Cluster
 	store   config.Store
 	self    int
+	run     string // names this start of the supervisor
 	agent   *agent
 	client  *client
 	news    chan struct{}
 	hurry   []chan struct{} // by peer: ask it again soon
 
-	mu       sync.Mutex
-	election *election.Node
-	heard    []*peerReport // the last of each peer, unless it has ended since
-	calmAt   time.Time     // the last step at which the node knew a working primary
+	mu        sync.Mutex
+	election  *election.Node
+	heard     []*peerReport      // the last of each peer, unless it has ended since
+	witnesses []election.Witness // by peer
+	calmAt    time.Time          // the last step at which the node knew a working primary
 }
 
 // Run supervises the named node until ctx ends, and then shuts its PostgreSQL down.
@@ -73,6 +76,7 @@ func Run(ctx context.Context, c *config.Cluster, name string, options Options) e
 	s := &supervisor{
 		cluster: c, store: sc, self: self, client: newClient(c), news: make(chan struct{}, 1),
 		election: election.New(self, len(sc.Nodes), term), calmAt: time.Now(), heard: make([]*peerReport, len(sc.Nodes)),
+		run: rand.Text(), witnesses: make([]election.Witness, len(sc.Nodes)),
 	}
 	s.agent = &agent{store: sc, server: server, started: time.Now(), trusted: options.TrustDisk, fatal: stop, fetch: s.fetchUnlogged, changed: s.wake}
 	api, err := s.listen()
@@ -96,6 +100,7 @@ func Run(ctx context.Context, c *config.Cluster, name string, options Options) e
 	if err := context.Cause(running); !errors.Is(err, context.Canceled) {
 		return err
 	}
+	s.takeLeave()
 	return nil
 }
 
@@ -180,10 +185,13 @@ func (s *supervisor) ask(ctx context.Context, peer int, hurry <-chan struct{}) {
 	for ctx.Err() == nil {
 		asked := s.clock()
 		limited, cancel := context.WithTimeout(ctx, askLimit)
-		report, err := s.client.status(limited, s.store, peer)
+		report, err := s.client.statusAt(limited, s.store, peer, s.signed(statusPath))
 		cancel()
 		s.mu.Lock()
 		if err == nil {
+			if report.Farewell != nil {
+				s.election.Recall(*report.Farewell)
+			}
 			s.election.Hear(peer, report.Election, asked, s.clock())
 			s.heard[peer], report.heardAt = report, time.Now()
 		} else if errors.Is(err, syscall.ECONNREFUSED) {

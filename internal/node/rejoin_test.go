@@ -6,6 +6,7 @@ import (
 	"strings"
 	"syscall"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
@@ -42,6 +43,60 @@ func TestNodeThatForgotHasNoVote(t *testing.T) {
 			g.leaderless("must hear the term", forgetful, behind)
 			g.start(primary)
 			assert.Equal(t, primary, g.healthy())
+		})
+	}
+}
+
+func TestStoreWithANodeDownOutlastsARestartOnPurpose(t *testing.T) {
+	t.Parallel()
+	g, l := startGroup(t, 3, nil)
+	down := g.except(g.healthy())[0]
+	g.kill(down)
+	restart := func(i int) {
+		require.NoError(t, g.end(i, syscall.SIGTERM))
+		g.start(i)
+		g.healthy(g.except(down)...)
+		l.flowing()
+	}
+	restart(g.except(down, g.healthy(g.except(down)...))[0])
+	restart(g.healthy(g.except(down)...))
+
+	t.Log("nothing vouches for the disk of one that crashed")
+	primary := g.healthy(g.except(down)...)
+	g.kill(primary)
+	g.start(primary)
+	g.leaderless("it waits for "+g.nodes[down].Name, g.except(down)...)
+	g.start(down)
+	g.healthy()
+}
+
+// The writes are on the primary and on one standby. That comes back from the copy of an earlier stop, whose farewell the third has kept.
+func TestNodeThatReturnsFromAnOldCopyHasNoVote(t *testing.T) {
+	t.Parallel()
+	for _, ending := range []syscall.Signal{syscall.SIGTERM, syscall.SIGKILL} {
+		t.Run(ending.String(), func(t *testing.T) {
+			t.Parallel()
+			g, l := startGroup(t, 3, nil)
+			primary := g.healthy()
+			forgetful := g.except(primary)[0]
+			g.network.block([]int{forgetful}, []int{primary})
+			require.NoError(t, g.end(forgetful, syscall.SIGTERM))
+			forget := g.snapshot(forgetful)
+			g.network.heal()
+			g.start(forgetful)
+			primary = g.healthy()
+			behind := g.except(primary, forgetful)[0]
+			g.network.partition([]int{behind}, []int{primary})
+			l.flowing()
+			g.network.slow.Store(primary, 50*time.Millisecond) // so that the third answers first
+			_ = g.end(forgetful, ending)
+			g.kill(primary)
+			forget()
+			g.network.reset()
+			g.start(forgetful)
+			g.leaderless("it waits for "+g.nodes[primary].Name, forgetful, behind)
+			g.start(primary)
+			g.healthy()
 		})
 	}
 }

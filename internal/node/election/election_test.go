@@ -53,6 +53,9 @@ func (w *world) restart(i int, downFor time.Duration) {
 	if m.node == nil {
 		return
 	}
+	if w.farewells && w.IntN(2) == 0 {
+		w.takeLeave(i, (i+1+w.IntN(2))%len(w.machines))
+	}
 	w.crash(i)
 	var copies, empty int
 	for _, other := range w.machines {
@@ -100,9 +103,9 @@ func (w *world) settle() error {
 	return w.violation
 }
 
-func simulate(seed uint64, size int, f flaw) error {
+func simulate(seed uint64, size int, f flaw, farewells bool) error {
 	w := newWorld(seed, size, f)
-	w.jitter = seed%2 == 0
+	w.jitter, w.farewells = seed%2 == 0, farewells
 	for range 60 {
 		w.run(w.upTo([]time.Duration{200 * time.Millisecond, 2 * time.Second}[w.IntN(2)]))
 		w.misbehave()
@@ -119,7 +122,10 @@ func TestRandomFaultsLoseNoWriteAndBreakNoLease(t *testing.T) {
 		t.Run(fmt.Sprint(size, " nodes"), func(t *testing.T) {
 			t.Parallel()
 			for seed := range *seeds {
-				require.NoError(t, simulate(seed, size, sound))
+				require.NoError(t, simulate(seed, size, sound, false))
+				if size == 3 {
+					require.NoError(t, simulate(seed, size, sound, true), "with farewells")
+				}
 			}
 		})
 	}
@@ -129,12 +135,12 @@ func TestTheSimulationCatchesPlantedFaults(t *testing.T) {
 	t.Parallel()
 	for name, f := range map[string]flaw{
 		"trusts its disk": trustsItsDisk, "forgets the term": forgetsTheTerm,
-		"seals in name only": sealsInNameOnly, "ignores leases": ignoresLeases,
+		"seals in name only": sealsInNameOnly, "ignores leases": ignoresLeases, "keeps farewells": keepsFarewells,
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			for seed := range uint64(20000) {
-				if err := simulate(seed, 3, f); err != nil {
+				if err := simulate(seed, 3, f, f == keepsFarewells); err != nil {
 					require.NotContains(t, err.Error(), "did not recover")
 					t.Log(err)
 					return

@@ -14,8 +14,8 @@
 // so the lease has run out by the promotion.
 //
 // That argument needs nodes that remember, and a node that restarts may have an old or empty disk. So it is not
-// informed until it has learned the term from the others, and not a voter until it has caught up with a primary. An
-// electorate is a majority made of voters, or else every node.
+// informed until it has learned the term from the others, and not a voter until it has caught up with a primary, unless a
+// peer has its Farewell. An electorate is a majority made of voters, or else every node.
 package election
 
 import (
@@ -36,6 +36,7 @@ type Node struct {
 	informed bool
 	voter    bool
 	catchUp  catchUp
+	farewell Farewell // of the run before this one, if a peer has kept it
 	round    round
 	handOver int // whom to name when this node's leadership ends
 }
@@ -98,6 +99,7 @@ func (n *Node) Step(now time.Duration, local Local) Goal {
 		n.learn()
 	}
 	if n.informed {
+		n.regainVote()
 		n.findLeader()
 		n.elect()
 		n.checkCaughtUp()

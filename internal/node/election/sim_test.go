@@ -38,6 +38,8 @@ type machine struct {
 	started         time.Duration
 	pausedUntil     time.Duration // the supervisor alone
 	asking          []bool
+	run             string
+	witnesses       []Witness
 	goal, doing     Goal // what the election wants, and what PostgreSQL does
 	local           Local
 	disk, snapshot  log
@@ -55,6 +57,7 @@ const (
 	forgetsTheTerm       // a restarted node streams without asking the others
 	sealsInNameOnly      // a node reports its position and goes on acknowledging
 	ignoresLeases        // a node claims to have been quiet for long
+	keepsFarewells       // a peer gives one to every later run
 )
 
 type event struct {
@@ -65,12 +68,14 @@ type event struct {
 // world is a store, its network and its clock, all driven by one seed.
 type world struct {
 	*rand.Rand
-	flaw     flaw
-	now      time.Duration
-	machines []*machine
-	cutUntil map[[2]int]time.Duration
-	events   []event
-	jitter   bool // messages are sometimes very slow
+	flaw      flaw
+	now       time.Duration
+	machines  []*machine
+	cutUntil  map[[2]int]time.Duration
+	events    []event
+	boots     int
+	farewells bool // nodes stop on purpose every other time
+	jitter    bool // messages are sometimes very slow
 
 	committed  log                      // the longest log that a client was told of
 	promotedAt map[uint32]time.Duration // by term
@@ -98,15 +103,30 @@ func (w *world) failf(format string, args ...any) {
 
 func (w *world) boot(i int) {
 	m, size := w.machines[i], len(w.machines)
+	w.boots++
 	*m = machine{
 		node: New(i, size, m.disk.end().Timeline), started: w.now, lastWritten: w.now, asking: make([]bool, size),
 		disk: m.disk, snapshot: m.snapshot, founder: m.founder, spared: m.spared,
+		run: fmt.Sprint(w.boots), witnesses: make([]Witness, size),
 	}
 	m.node.voter = w.flaw == trustsItsDisk && w.now > 0
 	m.node.informed = w.flaw == forgetsTheTerm && w.now > 0
 }
 
 func (w *world) crash(i int) { w.machines[i].node, w.machines[i].doing = nil, Goal{} }
+
+// takeLeave comes just before a crash. The node may later come back with the disk of that moment.
+func (w *world) takeLeave(i, peer int) {
+	m, other := w.machines[i], w.machines[peer]
+	m.node.Step(w.now-m.started, m.local)
+	f, ok := m.node.Farewell(Disk{End: m.disk.end(), System: 1})
+	if run := m.run; ok {
+		w.send(i, peer, func() { other.witnesses[i].Keep(run, f) })
+	}
+	if w.IntN(2) == 0 {
+		m.snapshot = slices.Clip(m.disk)
+	}
+}
 
 func (w *world) after(d time.Duration, run func()) {
 	w.events = append(w.events, event{w.now + d, run})
@@ -168,7 +188,7 @@ func (w *world) runSupervisor(i int) {
 
 func (w *world) ask(i, peer int) {
 	m, other := w.machines[i], w.machines[peer]
-	node, asked := m.node, w.now-m.started
+	node, run, asked := m.node, m.run, w.now-m.started
 	answer := func(hear func()) {
 		w.send(peer, i, func() {
 			w.after(max(0, m.pausedUntil-w.now), func() {
@@ -187,8 +207,16 @@ func (w *world) ask(i, peer int) {
 		case other.pausedUntil > w.now:
 			answer(func() {})
 		default:
-			report := other.node.Report()
-			answer(func() { node.Hear(peer, report, asked, w.now-m.started) })
+			report, farewell := other.node.Report(), other.witnesses[i].Asked(run)
+			if witness := other.witnesses[i]; w.flaw == keepsFarewells && witness.leftBy != 0 {
+				farewell = &witness.farewell
+			}
+			answer(func() {
+				if farewell != nil {
+					node.Recall(*farewell)
+				}
+				node.Hear(peer, report, asked, w.now-m.started)
+			})
 		}
 	})
 }
