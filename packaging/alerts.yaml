@@ -27,6 +27,12 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "{{ $labels.instance }} has not caught up, so its store survives one failure fewer."
+      - alert: CleaveSlowDisk
+        expr: avg_over_time(cleave_node_slow_disk[2m]) > 0.75
+        for: 1m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} is slow to flush its log. If most disks of its store are, every commit waits."
       - alert: CleaveRepeatedFailovers
         expr: max by (store) (changes(cleave_node_term[15m])) > 2
         labels: {severity: warning}

@@ -25,6 +25,18 @@ tests:
               summary: A group is moving or reversible and no mover is running, so its copy falls behind and its outbox grows.
       - {eval_time: 19m, alertname: CleaveNoMover}
 
+  - name: a disk is slow now and then, and then for good
+    interval: 15s
+    input_series:
+      - {series: 'cleave_node_slow_disk{instance="a"}', values: 0 1 0 0 1 0 1 0 0 1 1x30}
+    alert_rule_test:
+      - {eval_time: 2m, alertname: CleaveSlowDisk}
+      - eval_time: 6m
+        alertname: CleaveSlowDisk
+        exp_alerts:
+          - exp_labels: {severity: warning, instance: a}
+            exp_annotations: {summary: "a is slow to flush its log. If most disks of its store are, every commit waits."}
+
   - name: one refusal after a flip
     interval: 15s
     input_series:

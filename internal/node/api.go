@@ -47,6 +47,8 @@ type Report struct {
 	PID         int    `json:"pid"`
 	PostgresPID int    `json:"postgres_pid"`
 	KeepsSlots  bool   `json:"keeps_slots,omitempty"` // a standby could make the logical ones if it were promoted
+	SlowDisk    bool   `json:"slow_disk,omitempty"`   // a flush of its log has lately taken over 50 ms
+	CommitMS    int64  `json:"commit_ms,omitempty"`   // what a primary's commits take, once all have been slow for a while
 	Detail      string `json:"detail,omitempty"`      // what it is waiting for
 }
 
@@ -121,6 +123,8 @@ func (s *supervisor) report() peerReport {
 	if p := s.agent.process; p != nil {
 		r.PostgresPID, r.KeepsSlots = p.PID(), p.KeepsSlots()
 		e.Slow = p.State().Slow() // as of now, so that an answer which this process has held up is not blamed on the network
+		e.JustWoke = p.JustWoke()
+		r.SlowDisk, r.CommitMS = p.State().SlowDisk(), p.State().SlowCommit().Milliseconds()
 		// After a network fault, TCP can keep an open stream waiting for as long again. The store cannot count on it yet.
 		if r.Role == Standby && p.State().Quiet() > quietLimit {
 			r.Role, r.Detail = Joining, cmp.Or(r.Detail, "no log is arriving from the primary")

@@ -24,6 +24,9 @@ func BenchmarkFailover(b *testing.B) {
 	for _, ms := range []int{160, 400, 550, 900, 2000} {
 		faults["slow network/"+strconv.Itoa(ms)] = delaying(time.Duration(ms) * time.Millisecond)
 	}
+	for _, ms := range []int{120, 200, 450, 570} {
+		faults["machine stutters/"+strconv.Itoa(ms)] = stuttering(time.Duration(ms) * time.Millisecond)
+	}
 	for _, name := range slices.Sorted(maps.Keys(faults)) {
 		b.Run(name, func(b *testing.B) {
 			kind, _, _ := strings.Cut(name, "/")

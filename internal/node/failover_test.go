@@ -1,6 +1,7 @@
 package node_test
 
 import (
+	"context"
 	"fmt"
 	"os"
 	"path/filepath"
@@ -14,6 +15,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"cleave/internal/base/crashpoint"
+	"cleave/internal/base/sleep"
 	"cleave/internal/node"
 	"cleave/internal/store"
 	"cleave/internal/testkit/pgtest"
@@ -45,6 +47,24 @@ func delaying(by time.Duration) fault {
 	}
 }
 
+// stuttering keeps pausing a machine, and lets it run for a moment in between.
+func stuttering(pause time.Duration) fault {
+	return func(g *group, primary int) func() {
+		later, done := send(syscall.SIGSTOP, g.machine(primary)), make(chan struct{})
+		ctx, stop := context.WithCancel(g.Context())
+		go func() {
+			defer close(done)
+			defer later(syscall.SIGCONT)
+			for sleep.For(ctx, pause) {
+				later(syscall.SIGCONT)
+				time.Sleep(5 * time.Millisecond)
+				later(syscall.SIGSTOP)
+			}
+		}()
+		return func() { stop(); <-done }
+	}
+}
+
 var faults = map[string]fault{
 	"machine killed": func(g *group, primary int) func() {
 		g.kill(primary)
@@ -57,6 +77,7 @@ var faults = map[string]fault{
 		return func() {}
 	},
 	"machine paused":    pausing((*group).machine),
+	"machine stutters":  stuttering(300 * time.Millisecond),
 	"PostgreSQL paused": pausing((*group).postgres),
 	"senders paused":    pausing(senders),
 	"cut off": func(g *group, primary int) func() {

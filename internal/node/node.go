@@ -172,7 +172,8 @@ func (s *supervisor) step() (election.Goal, time.Duration) {
 		}
 	}
 	s.agent.voter.Store(report.Voter)
-	publishMetrics(report)
+	p := s.agent.running()
+	publishMetrics(report, p != nil && p.State().SlowDisk())
 	if s.election.Settled() {
 		return goal, timing.ReadEvery
 	}

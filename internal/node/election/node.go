@@ -79,7 +79,7 @@ func (n *Node) Hear(from int, r Report, asked, now time.Duration) {
 		n.round.unheard = 0
 	}
 	var distantAt time.Duration
-	if now-asked >= far && !r.Slow { // it takes two
+	if now-asked >= far && !r.Slow || r.JustWoke { // it takes two
 		distantAt = cmp.Or(p.distantAt, max(asked+timing.StuckLimit, now+2*far))
 	}
 	*p = peer{Report: r, known: true, asked: asked, heard: now, distantAt: distantAt}
@@ -208,7 +208,7 @@ func (n *Node) suspects() bool {
 	}
 }
 
-// isDistant says whether a peer's network is slow. It is not this node's, if a majority answers promptly.
+// isDistant says whether a peer's network is slow, or its machine keeps standing still. It is not this node's, if a majority answers promptly.
 func (n *Node) isDistant(p peer) bool {
 	near := 1
 	for _, other := range n.peers {

@@ -104,5 +104,6 @@ type Report struct {
 	Stuck     bool          `json:"stuck"`
 	Slow      bool          `json:"slow"`
 	Full      bool          `json:"full"`
-	Leaving   bool          `json:"leaving"` // no vote is cast without it
+	JustWoke  bool          `json:"just_woke"` // its machine has stood still, and has hardly run since
+	Leaving   bool          `json:"leaving"`   // no vote is cast without it
 }

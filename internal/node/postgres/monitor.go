@@ -35,9 +35,10 @@ type State struct {
 	Committed        bool         // a heartbeat has been replicated
 	Stalled          bool         // a heartbeat is overdue
 
-	received, replayed wal.LSN   // a primary has the most that any standby has received
-	moved              time.Time // received has not changed since
-	brisk              time.Time // when a heartbeat last committed within slowCommit
+	received, replayed wal.LSN       // a primary has the most that any standby has received
+	moved              time.Time     // received has not changed since
+	brisk              time.Time     // when a heartbeat last committed within slowCommit
+	commit             time.Duration // what the last heartbeat took
 	flush              flush
 	paced, slowed      time.Time // the last turn of watchPace, and the last slow one
 }
@@ -201,7 +202,7 @@ func (m *monitor) startHeartbeat() {
 		for sent := time.Now(); store.Sync(m.ctx, conn) == nil; sent = time.Now() {
 			overdue.Reset(stallLimit)
 			m.update(func(s *State) {
-				if time.Since(sent) < slowCommit || !s.Committed {
+				if s.commit = time.Since(sent); s.commit < slowCommit || !s.Committed {
 					s.brisk = time.Now()
 				}
 				s.Committed, s.Stalled, s.moved = true, false, time.Now()

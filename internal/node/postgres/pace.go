@@ -23,6 +23,8 @@ const (
 
 	// slowCommit is well short of what leaves routers with no lease, which two renewals in a row must fit in.
 	slowCommit = timing.Lease / 3
+
+	lately = 3 * time.Second // for what an operator is told
 )
 
 // flush times the log's flushes, by the readings that find the same one under way. PostgreSQL's own are what count: its log can
@@ -52,6 +54,17 @@ func (s State) drags() bool { return s.Committed && time.Since(s.brisk) > probeA
 // Slow says whether the machine has lately been short of CPU, paused or, for a standby, slow to flush.
 func (s State) Slow() bool {
 	return time.Since(s.paced) > slowTurn || time.Since(s.slowed) < timing.StuckLimit || s.Standby && time.Since(s.flush.long) < 2*timing.StuckLimit
+}
+
+// SlowDisk says whether a flush has lately spanned two readings.
+func (s State) SlowDisk() bool { return time.Since(s.flush.long) < lately }
+
+// SlowCommit is what a primary's last heartbeat took, if none has lately been brisk.
+func (s State) SlowCommit() time.Duration {
+	if !s.Committed || time.Since(s.brisk) < lately || s.commit < slowCommit {
+		return 0
+	}
+	return s.commit
 }
 
 // Stuck says whether a primary's log has stopped reaching the standbys' disks, or its own disk makes every commit slow,

@@ -42,6 +42,7 @@ type Process struct {
 	stopping                atomic.Bool // the postmaster has been told to end every session
 	admitted                atomic.Bool // it may have clients
 	lacksKeeper, keepsSlots atomic.Bool
+	standstills             standstills
 	stuckBefore             bool // see PassStuckBackends
 }
 
@@ -233,6 +234,7 @@ func (p *Process) Promote(ctx context.Context, end wal.Position, term uint32) er
 	}
 	if p.startHeartbeat(); p.server.replicated() {
 		go p.leadSlots()
+		go p.standstills.watch(p.exited)
 		go p.chore(ctx, "ready the log of earlier terms", func() error { return p.server.restorePartials(history) })
 	}
 	p.mendSequences(ctx, end)

@@ -59,7 +59,9 @@ func TestOutagesAreNamedAndNoFlipIsBlamed(t *testing.T) {
 	t.Log("most control members are down")
 	c.Kill("control-2")
 	c.Kill("control-3")
-	s = await(func(s status.Status) bool { return strings.Contains(s.Groups[0].Detail, "waits for the control members") })
+	s = await(func(s status.Status) bool {
+		return strings.Contains(s.Groups[0].Detail, "waits for the control members")
+	})
 	said := strings.Join(slices.Concat(s.Problems, s.Warnings), "\n")
 	require.Contains(t, said, "traffic goes on, and moves wait")
 	require.NotContains(t, said, "lost")
@@ -67,5 +69,7 @@ func TestOutagesAreNamedAndNoFlipIsBlamed(t *testing.T) {
 	t.Log("the store with the copy is down")
 	c.Kill("shared-1")
 	c.Kill("shared-2")
-	await(func(s status.Status) bool { return strings.HasPrefix(s.Groups[0].Detail, "its copy waits for store shared") })
+	await(func(s status.Status) bool {
+		return strings.HasPrefix(s.Groups[0].Detail, "its copy waits for store shared")
+	})
 }

@@ -9,6 +9,7 @@ import (
 	"fmt"
 	"net/url"
 	"slices"
+	"strings"
 	"sync"
 	"syscall"
 	"time"
@@ -261,6 +262,22 @@ func (s *Store) problems() (problems []string) {
 	return problems
 }
 
+// slowDisks names them only if they hold every commit up.
+func (s *Store) slowDisks() []string {
+	var slow []string
+	var commitMS int64
+	for _, n := range s.Nodes {
+		if commitMS = max(commitMS, n.CommitMS); n.SlowDisk {
+			slow = append(slow, n.Name)
+		}
+	}
+	if slow == nil || commitMS == 0 {
+		return nil
+	}
+	return []string{fmt.Sprintf("a commit in store %s takes %d ms, because of slow disks on %s; from about 500 ms the store serves little or nothing",
+		s.Name, commitMS, strings.Join(slow, ", "))}
+}
+
 func (s *Status) isDown(store string) bool {
 	return slices.ContainsFunc(s.Stores, func(st Store) bool { return st.Name == store && st.Primary == "" })
 }
@@ -340,6 +357,7 @@ func (s *Status) warnings() []string {
 			warnings = append(warnings, st.strays[0]+"; flips are refused until `cleave reconcile`")
 		}
 		warnings = append(append(warnings, st.held...), st.unkept...)
+		warnings = append(warnings, st.slowDisks()...)
 		for _, name := range st.directSlots {
 			warnings = append(warnings, fmt.Sprintf("slot %s of store %s is read directly, so a failover would lose it; connect its reader to a router", name, st.Name))
 		}
