@@ -332,6 +332,7 @@ func (s *Store) publish(ctx context.Context, node *pgxpool.Config, started time.
 		}
 		if last != nil && ctx.Err() == nil { // closing the set has ended the last one too
 			last.end(ErrDeposed)
+			s.changedAt = time.Now()
 			slog.Info("following a new primary", "store", s.Name, "addr", next.Addr)
 		}
 	}

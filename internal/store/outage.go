@@ -20,6 +20,13 @@ var errSilent = errors.New("the store's primary has stopped answering")
 // Down returns a channel that is closed once the store has been without a primary for longer than a failover takes.
 func (s *Store) Down() <-chan struct{} { return *s.down.Load() }
 
+// FailedSince says whether the store's primary has been lost after a moment, or fails to renew the lease now.
+func (s *Store) FailedSince(moment time.Time) bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.failure != nil || s.changedAt.After(moment)
+}
+
 // AwaitUnlessDown waits out a failover, but not an outage. It is for work that holds what others need meanwhile.
 func (s *Store) AwaitUnlessDown(ctx context.Context) error {
 	for {

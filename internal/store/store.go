@@ -141,10 +141,11 @@ type Store struct {
 	searchWidened chan struct{} // closed by widenSearch, once a node has turned out not to be the primary
 	widenSearch   func()
 
-	mu      sync.Mutex
-	changed chan struct{} // closed and replaced by each renewal
-	failure error         // why the last attempt to renew failed
-	outage  time.Duration // since the last renewal, as far as this process has run
+	mu        sync.Mutex
+	changed   chan struct{} // closed and replaced by each renewal
+	failure   error         // why the last attempt to renew failed
+	changedAt time.Time     // when the present primary took another's place
+	outage    time.Duration // since the last renewal, as far as this process has run
 
 	heirs     map[*pgxpool.Config]*heir // by node
 	standbys  standbys

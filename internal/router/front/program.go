@@ -170,7 +170,7 @@ func (c *call) keepShownDraws() {
 // admit ends a statement whose transaction has failed, or has been interrupted.
 func (c *call) admit() {
 	s, r := c.s, c.Request
-	s.Attempt, s.Tx.Outcome = state.Attempt{Plan: r.Plan, Before: s.Tx.Uses}, txn.NotApplied
+	s.Attempt, s.Tx.Outcome = state.Attempt{Plan: r.Plan, Before: s.Tx.Uses, Began: s.Tx.Started}, txn.NotApplied
 	if s.Tx.Failed && !state.EndsFailure(r.Kind) {
 		c.Err = state.ErrAborted
 	} else if r.Kind != analyze.Rollback && r.Kind != analyze.Commit {

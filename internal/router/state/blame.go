@@ -1,10 +1,12 @@
 package state
 
 import (
+	"cmp"
 	"errors"
 	"log/slog"
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/jackc/pgx/v5/pgconn"
 	"github.com/prometheus/client_golang/prometheus"
@@ -25,6 +27,7 @@ import (
 type Attempt struct {
 	Plan   *analyze.Plan       // nil outside a statement
 	Before traffic.Transaction // what its transaction had used
+	Began  time.Time           // that transaction, unless this is its first statement
 	Copied *txtime.CopyScanner // reads its COPY input, if that may spell a time
 	Heard  string              // the routine whose notices another store has sent already
 	Told   bool                // its client has been given a notice, which may show an id
@@ -64,16 +67,14 @@ func (s *Session) CountError(cause error, told *pgconn.PgError) {
 
 // comesOfOutage says whether a store is down, or the transaction has lost one, if only to a failover that is long over.
 func (s *Session) comesOfOutage(cause error, told *pgconn.PgError) bool {
-	if txn.IsLost(cause) || errors.Is(cause, store.ErrDeposed) || errors.Is(cause, store.ErrUnreplicated) || strings.HasPrefix(sqlstate.Of(cause), "57P") ||
-		told.Code == sqlstate.OutcomeUnknown {
-		return true
-	}
-	return slices.ContainsFunc(s.Stores.All(), func(at *store.Store) bool {
+	passing := told.Code == sqlstate.Retry || told.Code == sqlstate.SessionLost
+	began := cmp.Or(s.Attempt.Began, time.Now().Add(-store.HoldLimit))
+	return txn.IsLost(cause) || told.Code == sqlstate.OutcomeUnknown || slices.ContainsFunc(s.Stores.All(), func(at *store.Store) bool {
 		select {
 		case <-at.Down():
 			return true
 		default:
-			return false
+			return passing && at.FailedSince(began)
 		}
 	})
 }
