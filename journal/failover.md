@@ -156,3 +156,20 @@ for twelve minutes, with no election. The clients, which shared those cores, got
 | It is alive, but its log reaches no standby | Failover after 0.7 s, or [after 6 s](bugs/known-k56-stuck-primary-stalls-a-sale.md) while a machine is slow. |
 | Its disk has under 32 MB free | Failover, if the standbys have room. Until then a statement that needs space fails with `53100`. |
 | A standby fails or returns | Nothing, while a majority works. |
+
+## A restart on purpose, with one node down
+
+A store of three stopped when a second node restarted, because nothing on a disk proves it current. But a node that is stopped can leave the proof in a peer's memory.
+Its *farewell* has its term, and the end of its log once PostgreSQL has stopped. Its next run gets that back. It then knows the term, and has its vote if its log ends just there.
+
+| Option | Verdict |
+| --- | --- |
+| A mark of a clean stop on the disk | A copy of the disk has it too. |
+| The primary's own note of how far the standby had flushed | It says nothing of votes, and nobody has one for the primary. |
+| A farewell with both peers | The model breaks it (`BROKEN_PEERS`). One run takes it from the first peer, works and crashes. The next has the old disk, and takes it from the second. |
+| A farewell that the peer keeps | The same, with one peer (`BROKEN_REUSE`). |
+| **A farewell with one peer, for the first run that asks** | Chosen. In a store of three no run gets to work without asking that peer, so every run uses it up. |
+
+The model has 5.6 million states with it, and 2.0 million without. The simulation catches a peer that keeps farewells, at seed 708.
+A crash leaves none, so the store then waits as before, and each node says for whom. So it does if the peer that has the farewell is the one that goes down afterwards.
+A store of five has no farewells, since a run can do without any one peer.

@@ -39,3 +39,26 @@ reads first, ends the other connections, and lets a lease's time pass before it 
 A stored data directory would fit one PostgreSQL version only, and could not show what an old process does when left running.
 A build from git history would fail in an archive or a shallow clone. So the test builds the release from 0.5 MB of its source, in about 15 s.
 It also brings a fresh cluster to the same state, and compares every generated object.
+
+## An upgrade that cuts nobody off
+
+With 420 tables an upgrade stops writes for 10.9 s. The aim is 2 s, and one reconnection between transactions. **Only the old side of this is built.**
+
+| Option | Verdict |
+| --- | --- |
+| Old routers hold their clients' work, as in a flip, and hand the sockets to the new process | Not built. The stall would still have the whole migration in it, which grows with the tables, and TLS sessions cannot be handed over. |
+| **The next format serves this one too, for one release** | Chosen. Nothing stops, and the routers are then restarted one at a time. Its price is the one named above: each function keeps its old form for a release. |
+
+What the old version must know is in format 11:
+
+- It takes a store of a later format for its own, if that has a `cleave.meta.serves_from` that is no later. The check in `cleave.renew` is the new format's to replace.
+- A router [drains](restarts.md#a-router-that-is-stopped), so a pool reconnects once, by itself.
+
+What the first version after it has to do:
+
+1. Add, and change nothing that format 11 reads. Set `serves_from` to 11. Skip `requireUnused` and the eviction when the old format is 11 or later.
+2. Replace the functions in one short transaction, and regenerate each table's code in its own, under `fence.Gently`. Old and new code must work together meanwhile.
+3. Use nothing new until every store has it and every lease is of the new version. Calls to coordinators carry their versions already.
+4. Then raise `serves_from`, and drop the old forms.
+
+A change that cannot be made so leaves `serves_from` at its own format, and upgrades as today.

@@ -141,13 +141,15 @@ func (s *Store) admit(ctx context.Context, conn *pgx.Conn) error {
 	return &MismatchError{s.Name, fmt.Sprintf("its state has format %d and this cleave reads format %d; %s", format, Format, advice), format}
 }
 
-// identify checks that the database is this store, and returns its format.
+// identify checks that the database is this store, and returns its format. A later one counts as this one if it says that it still serves
+// that, so its upgrade need not stop this process. See journal/upgrades.md.
 func (s *Store) identify(ctx context.Context, conn *pgx.Conn) (format int, err error) {
 	var name, token, other, key string
 	accepted := func(s secret.Secret) bool { return s.Token() == token || s.Token() == other }
 	var first bool
-	err = conn.QueryRow(ctx, `SELECT format, store, token, first, concat(later ->> 'other_token'), concat(later ->> 'key')
-		FROM cleave.meta, to_jsonb(meta) later`).Scan(&format, &name, &token, &first, &other, &key) // which older formats lack
+	err = conn.QueryRow(ctx, `SELECT CASE WHEN format > $1 AND (later ->> 'serves_from')::int <= $1 THEN $1 ELSE format END,
+			store, token, first, concat(later ->> 'other_token'), concat(later ->> 'key')
+		FROM cleave.meta, to_jsonb(meta) later`, Format).Scan(&format, &name, &token, &first, &other, &key) // which older formats lack
 	switch {
 	case err != nil:
 	case name != s.Name:

@@ -67,6 +67,36 @@ func TestWrongStoreIsRefused(t *testing.T) {
 	require.ErrorContains(t, err, `is store "shared"`)
 }
 
+func TestALaterFormatIsUsedOnlyWhileItServesThisOne(t *testing.T) {
+	c := pgtest.Cluster(t, "shared")
+	renew := func() (*store.Grant, error) {
+		set, err := store.Open(c, nil)
+		require.NoError(t, err)
+		t.Cleanup(set.Close)
+		return set.First().Await(t.Context())
+	}
+	g, err := renew()
+	require.NoError(t, err)
+	later, err := g.Connect(t.Context())
+	require.NoError(t, err)
+	defer later.Close(t.Context())
+	_, err = later.Exec(t.Context(), `DO $$ BEGIN
+		ALTER TABLE cleave.meta ADD serves_from int;
+		UPDATE cleave.meta SET serves_from = format, format = format + 1;
+		EXECUTE replace(pg_get_functiondef('cleave.renew'::regproc), 'reads <> (SELECT format', 'reads < (SELECT serves_from');
+	END $$`)
+	require.NoError(t, err)
+	_, err = g.Store.Refresh(t.Context())
+	require.NoError(t, err, "a process that runs goes on")
+	_, err = renew()
+	require.NoError(t, err, "and one can start")
+
+	_, err = later.Exec(t.Context(), `UPDATE cleave.meta SET serves_from = format`)
+	require.NoError(t, err)
+	_, err = renew()
+	require.ErrorContains(t, err, "use the cleave that upgraded it")
+}
+
 func TestReorderedStoresAreRefused(t *testing.T) {
 	c := pgtest.Cluster(t, "shared", "orders")
 	set, err := store.Open(c, nil)
