@@ -57,8 +57,9 @@ type peerReport struct {
 	Report
 	Members  []string           `json:"members"`
 	Election election.Report    `json:"election"`
-	Offer    uint32             `json:"offer,omitempty"` // see supervisor.offer
-	Secrets  string             `json:"secrets"`         // the fingerprint of those in force
+	Offer    uint32             `json:"offer,omitempty"`    // see supervisor.offer
+	Secrets  string             `json:"secrets"`            // the fingerprint of those in force
+	Released bool               `json:"released,omitempty"` // its cluster file names only stores
 	Run      string             `json:"run"`
 	Farewell *election.Farewell `json:"farewell,omitempty"` // for the peer that asks
 
@@ -141,7 +142,7 @@ func (s *supervisor) report() peerReport {
 	case r.Role == Joining && s.agent.trouble != nil:
 		r.Detail = s.agent.trouble.Error()
 	}
-	return peerReport{Report: r, Members: members(s.store), Election: e, Offer: s.offer(e), Secrets: s.cluster.Secrets().Fingerprint()}
+	return peerReport{Report: r, Members: members(s.store), Election: e, Offer: s.offer(e), Secrets: s.cluster.Secrets().Fingerprint(), Released: s.cluster.HasOnlyStores()}
 }
 
 // handOver stops the primary cleanly, so that its standbys have equal logs and the named one wins the next election.

@@ -106,11 +106,17 @@ func Status(ctx context.Context, c *config.Cluster, n config.Node) (*Report, err
 	return &r.Report, nil
 }
 
-// Secrets asks it for the fingerprint of its secrets.
+// ErrOtherFile is about a node of a released store.
+var ErrOtherFile = errors.New("still runs by its old cluster's file; restart it with this one")
+
+// Secrets asks a node for the fingerprint of its secrets.
 func Secrets(ctx context.Context, c *config.Cluster, n config.Node) (string, error) {
 	r, err := askOnce(ctx, c, n)
 	if err != nil {
 		return "", err
+	}
+	if r.Released != c.HasOnlyStores() {
+		return "", fmt.Errorf("%s %w", n.Name, ErrOtherFile)
 	}
 	return r.Secrets, nil
 }

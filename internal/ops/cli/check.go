@@ -21,6 +21,9 @@ func (a *app) withStores(work func(*store.Set) error) error {
 	if err != nil {
 		return err
 	}
+	if c.HasOnlyStores() {
+		return errReleased
+	}
 	stores, err := store.Open(c, nil)
 	if err != nil {
 		return err

@@ -48,8 +48,8 @@ func (a *app) order(cmd *cobra.Command, give func(ctx context.Context, c *mover.
 				return err
 			}
 			defer client.Stores.Close()
-		} else if cmd.Name() != rotateName { // opening a released store would put cleave's schema back
-			return errors.New("the cluster file names only stores; this command needs a cluster with movers and control members")
+		} else if cmd.Name() != rotateName {
+			return errReleased
 		}
 		if client.Control, err = control.Open(c); err != nil {
 			return err

@@ -2,9 +2,12 @@ package cli
 
 import (
 	"context"
+	"fmt"
+	"net/url"
 	"os"
 	"os/exec"
 	"path/filepath"
+	"slices"
 
 	"github.com/spf13/cobra"
 
@@ -28,22 +31,39 @@ func psqlCommand(a *app) *cobra.Command {
 			if err != nil {
 				return err
 			}
+			if c.HasOnlyStores() {
+				return psqlOnReleased(cmd.Context(), c, args[0], args[1:])
+			}
 			return a.withStores(func(stores *store.Set) error {
 				s, err := stores.Get(args[0])
 				if err != nil {
 					return err
 				}
-				return runPsql(cmd.Context(), c, s, args[1:])
+				return psqlOnStore(cmd.Context(), c, s, args[1:])
 			})
 		},
 	}
 }
 
-func runPsql(ctx context.Context, c *config.Cluster, s *store.Store, options []string) error {
-	bin, err := pgbin.Find(c.PGBin)
+// psqlOnReleased leaves it to libpq to find the primary.
+func psqlOnReleased(ctx context.Context, c *config.Cluster, name string, options []string) error {
+	i := slices.Index(c.StoreNames(), name)
+	if i < 0 || c.Stores[i].External != "" {
+		return fmt.Errorf("there is no managed store %q in the cluster file", name)
+	}
+	nodes := c.Stores[i].Nodes
+	address, err := url.Parse(store.NodeURL(c, nodes[0].Postgres))
 	if err != nil {
 		return err
 	}
+	for _, n := range nodes[1:] {
+		address.Host += "," + n.Postgres
+	}
+	address.User, address.RawQuery = url.User(config.SystemUser), address.RawQuery+"&target_session_attrs=primary&connect_timeout=2"
+	return runPsql(ctx, c, address.String(), c.Secret.Password(), options)
+}
+
+func psqlOnStore(ctx context.Context, c *config.Cluster, s *store.Store, options []string) error {
 	g, err := s.AwaitBriefly(ctx)
 	if err != nil {
 		return err
@@ -53,6 +73,14 @@ func runPsql(ctx context.Context, c *config.Cluster, s *store.Store, options []s
 		return err
 	}
 	password, err := store.Password(ctx, g.ConnConfig())
+	if err != nil {
+		return err
+	}
+	return runPsql(ctx, c, address, password, options)
+}
+
+func runPsql(ctx context.Context, c *config.Cluster, address, password string, options []string) error {
+	bin, err := pgbin.Find(c.PGBin)
 	if err != nil {
 		return err
 	}

@@ -17,6 +17,9 @@ import (
 
 func init() { commands = append(commands, releaseCommand) }
 
+// errReleased keeps a command from opening such a store, which would put cleave's schema back.
+var errReleased = errors.New("the cluster file names only stores; this command needs a cluster with routers and movers")
+
 func releaseCommand(a *app) *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "release FILE",

@@ -24,6 +24,8 @@ func (r Rotation) running(ctx context.Context) (all []control.Process, _ error) 
 			secrets, err := node.Secrets(asking, r.Cluster, n)
 			if cancel(); err == nil {
 				all = append(all, control.Process{Name: n.Name, Secrets: secrets})
+			} else if errors.Is(err, node.ErrOtherFile) {
+				return nil, err
 			}
 		}
 	}

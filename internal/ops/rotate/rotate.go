@@ -52,6 +52,11 @@ func (r Rotation) Run(ctx context.Context) error {
 			return fmt.Errorf("the control members take a new secret in turn, so all must run; start or replace %s first", name)
 		}
 	}
+	if r.Cluster.HasOnlyStores() {
+		if _, err := r.running(ctx); err != nil {
+			return err
+		}
+	}
 	lock, err := os.OpenFile(r.Cluster.SecretFile+".lock", os.O_CREATE|os.O_RDONLY|unix.O_NOFOLLOW, 0o644) // the file itself is replaced at each step
 	if err != nil {
 		return err
