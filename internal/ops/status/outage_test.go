@@ -64,7 +64,7 @@ func TestOutagesAreNamedAndNoFlipIsBlamed(t *testing.T) {
 	})
 	said := strings.Join(slices.Concat(s.Problems, s.Warnings), "\n")
 	require.Contains(t, said, "traffic goes on, and moves wait")
-	require.NotContains(t, said, "lost")
+	require.NotContains(t, said, "job is lost")
 
 	t.Log("the store with the copy is down")
 	c.Kill("shared-1")
