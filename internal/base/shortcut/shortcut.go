@@ -37,6 +37,7 @@ const (
 	Tallies                           // a join takes a cut, and does not compare the stores' counts
 	SharedJoins                       // each join has its own transactions; nor can it be tallied
 	SharedCuts                        // a REPEATABLE READ transaction begins in every store, while its router holds their gates
+	GuessedCounts                     // a function that spans stores runs again after each of its statements
 	LocalSettings                     // a store answers SET LOCAL
 	Deferral                          // no statement is answered early, so a transaction holds its hot rows
 	CopiedRehearsals                  // an insert is rehearsed, and takes no answer from another transaction's rehearsal
@@ -50,7 +51,7 @@ const (
 
 var names = []string{
 	"plain_program", "kept_plans", "pipelined_reads", "pipelined_writes", "shared_reads", "optimistic_reads", "listed_reads", "inserts_ahead",
-	"updates_ahead", "optimistic_joins", "tallies", "shared_joins", "shared_cuts", "local_settings", "deferral", "copied_rehearsals", "branches", "guests", "inserts_with_commit",
+	"updates_ahead", "optimistic_joins", "tallies", "shared_joins", "shared_cuts", "guessed_counts", "local_settings", "deferral", "copied_rehearsals", "branches", "guests", "inserts_with_commit",
 	"reads_with_flush",
 }
 

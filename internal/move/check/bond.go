@@ -5,6 +5,7 @@ import (
 	"slices"
 	"strings"
 
+	"cleave/internal/cross/routine"
 	"cleave/internal/sql/analyze"
 	"cleave/internal/sql/catalog"
 )
@@ -14,6 +15,8 @@ type bond struct {
 	kind, subject string
 	tables        []*catalog.Relation
 	remedy        string // besides keeping them together
+
+	obstacle func(*routine.Survey) error // to a router's running it across stores, if it is code
 }
 
 // firstStore stands in a bond for what never leaves the first store.
@@ -21,13 +24,23 @@ var firstStore = &catalog.Relation{Qualified: "an advisory lock, temporary table
 
 func (m *move) checkBonds() {
 	for _, b := range m.bonds() {
-		if m.cuts(b.tables) {
-			m.add(Finding{
-				Verdict: BlocksMove, Kind: b.kind, Subject: b.subject,
-				Detail: fmt.Sprintf("It runs in one store, and would need %s.", m.where(b.tables)),
-				Action: fmt.Sprintf("Put these in one group, or %s.", b.remedy),
-			})
+		if !m.cuts(b.tables) {
+			continue
 		}
+		f := Finding{
+			Verdict: BlocksMove, Kind: b.kind, Subject: b.subject,
+			Detail: fmt.Sprintf("It runs in one store, and would need %s.", m.where(b.tables)),
+			Action: fmt.Sprintf("Put these in one group, or %s.", b.remedy),
+		}
+		if b.obstacle != nil {
+			if err := b.obstacle(m.survey()); err != nil {
+				f.Detail += fmt.Sprintf(" A router cannot run it across stores: %v.", err)
+			} else {
+				f.Verdict, f.Action = Costs, ""
+				f.Detail = fmt.Sprintf("It uses %s, so routers run it a statement at a time. Each takes up to two round trips, and no batch takes it.", m.where(b.tables))
+			}
+		}
+		m.add(f)
 	}
 }
 
@@ -41,21 +54,23 @@ func (s *schema) bonds() (bonds []bond) {
 				continue
 			}
 			tables := slices.Concat(s.reach(t.When), s.reach(catalog.Dependencies{Functions: []*catalog.Function{t.Function}}), s.rowsOf(r))
-			bonds = append(bonds, bond{"trigger", t.Name + " on " + r.Qualified, tables, "let the application do the trigger's work"})
+			bonds = append(bonds, bond{"trigger", t.Name + " on " + r.Qualified, tables, "let the application do the trigger's work",
+				func(survey *routine.Survey) error { return s.triggerObstacle(survey, r, t) }})
 		}
 		if r.HasRules {
-			bonds = append(bonds, bond{"rule", "on " + r.Qualified, append(s.reach(r.Rules), s.rowsOf(r)...), "let the application do the rule's work"})
+			bonds = append(bonds, bond{"rule", "on " + r.Qualified, append(s.reach(r.Rules), s.rowsOf(r)...), "let the application do the rule's work", nil})
 		}
 	}
 	for _, f := range s.routines() {
-		bonds = append(bonds, bond{"function", signature(f), tablesOf(s.analyzer.Routine(f, s.path)), "split it into a function for each store, or drop it if it is unused"})
+		bonds = append(bonds, bond{"function", signature(f), tablesOf(s.analyzer.Routine(f, s.path)), "split it into a function for each store, or drop it if it is unused",
+			func(survey *routine.Survey) error { return survey.Function(f, s.path) }})
 	}
 	return slices.DeleteFunc(bonds, func(b bond) bool { return len(b.tables) < 2 })
 }
 
 func (s *schema) tableBonds(r *catalog.Relation) (bonds []bond) {
 	tie := func(kind, subject string, others []*catalog.Relation, remedy string) {
-		bonds = append(bonds, bond{kind, subject, append([]*catalog.Relation{r}, others...), remedy})
+		bonds = append(bonds, bond{kind, subject, append([]*catalog.Relation{r}, others...), remedy, nil})
 	}
 	for _, c := range r.Columns {
 		if c.Default == nil {

@@ -78,6 +78,9 @@ func (m *move) checkFunctions() {
 	for _, f := range m.ownFunctions() {
 		plan := m.analyzer.Routine(f, m.path)
 		crossing := plan.Notes && slices.ContainsFunc(plan.Writes, m.hasCrossingKey)
+		if crossing && f.Result != "trigger" && m.cuts(tablesOf(plan)) && m.survey().Function(f, m.path) == nil {
+			continue // a router checks the keys after each of its statements
+		}
 		finding := Finding{Verdict: Costs, Kind: "function", Subject: signature(f)}
 		switch {
 		case crossing && catchesViolation.MatchString(f.Source):

@@ -109,7 +109,11 @@ func (m *move) judgeStatement(ctx context.Context, ask *planners, seen traffic.S
 	f.headline = analyze.Abridge(p.Shape, longestHeadline)
 	var refusal string
 	if revived {
-		if refusal = m.refusal(statement); refusal == "" {
+		if spans, err := m.survey().Statement(statement); spans && err == nil {
+			return f
+		} else if spans {
+			refusal = err.Error()
+		} else if refusal = m.refusal(statement); refusal == "" {
 			refusal = m.lateRefusal(ctx, ask, statement)
 		}
 	} else if isDoBlock(p) {
@@ -167,13 +171,15 @@ func unknownTable(p traffic.Pattern, s analyze.Statement) *catalog.Relation {
 }
 
 // refusal returns why the router would not run a statement that uses several stores.
-func (m *move) refusal(s analyze.Statement) string {
+func (m *move) refusal(s analyze.Statement) string { return m.refusalBy(m.analyzer, s) }
+
+func (m *move) refusalBy(cache *analyze.Cache, s analyze.Statement) string {
 	if s.Advisory || s.Temp || s.Unknown {
 		if slices.ContainsFunc(m.storesOf(slices.Concat(s.Writes, s.Locks)), func(at *store.Store) bool { return at != m.stores.First() }) {
 			return "it must run in the first store, and it writes another"
 		}
 	}
-	err := join.Refusal(m.analyzer, s, func(r *catalog.Relation) int { return m.storeOf(r).Index })
+	err := join.Refusal(cache, s, func(r *catalog.Relation) int { return m.storeOf(r).Index })
 	if e, ok := errors.AsType[*pgconn.PgError](err); ok {
 		return e.Message
 	}

@@ -71,10 +71,11 @@ const (
 
 // Codes that pass only between stores and cleave's processes. One that a single package handles is named there.
 const (
-	StaleEpoch = "CL001" // the store does not own the group at the caller's epoch; nothing was applied
-	Wrote      = "CL009" // a statement that was sent as a read has written; nothing was applied
-	KeyNote    = "CL002" // a foreign-key stand-in's note to the router
-	Outplanned = "CL040" // a note that the schema may be later than a statement's plan
+	StaleEpoch  = "CL001" // the store does not own the group at the caller's epoch; nothing was applied
+	Wrote       = "CL009" // a statement that was sent as a read has written; nothing was applied
+	KeyNote     = "CL002" // a foreign-key stand-in's note to the router
+	TriggerNote = "CL050" // a trigger's stand-in tells the router of an event
+	Outplanned  = "CL040" // a note that the schema may be later than a statement's plan
 )
 
 // Errorf returns an error that a router sends to its client as it stands.

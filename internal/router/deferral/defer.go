@@ -119,7 +119,7 @@ func (d *Deferral) studyHotUse(r *state.Request) bool {
 		u.awaited = u.Returns && !d.canWait(r)
 		d.studyUpdate(u, r.Alone)
 	}
-	if u.Kind == shape.Lock || d.Off.Has(shortcut.Deferral) {
+	if u.Kind == shape.Lock || d.Off.Has(shortcut.Deferral) || d.Tx.Nesting > 0 {
 		return false
 	}
 	// The first few of a rush began before there was one. They would hold their rows while all is still cold and slow.

@@ -175,7 +175,7 @@ type across struct {
 
 func (x *Executor) newAcross(homes []*store.Store, r *state.Request) (*across, error) {
 	a := &across{x: x, participants: map[int]*txn.Participant{}, owners: map[int]int{}, epochs: map[int]int64{}, plan: r.Plan}
-	a.memory.Memory, a.cache = x.joinMemory, cmp.Or(x.Tx.Analyzer, x.Tx.View.Analyzer)
+	a.memory.Memory, a.cache = x.joinMemory, x.Planner()
 	for i, rel := range slices.Concat(r.Reads, r.Writes, r.Locks, r.Sequences) {
 		at, err := x.Tx.Locate(rel, false)
 		if err != nil {

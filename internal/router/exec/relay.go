@@ -5,6 +5,7 @@ import (
 
 	"github.com/jackc/pgx/v5/pgconn"
 
+	"cleave/internal/cross/routine"
 	"cleave/internal/pg/sqlstate"
 	"cleave/internal/pg/wire"
 	"cleave/internal/router/sequences"
@@ -66,6 +67,10 @@ func (rl *relay) Notice(n *pgconn.Notice) {
 	}
 	if n.Code == sqlstate.KeyNote {
 		x.Keys.NoteKey(n)
+		return
+	}
+	if n.Code == sqlstate.TriggerNote {
+		x.NoteTrigger(n, routine.MaxBytes)
 		return
 	}
 	if n.Code == sqlstate.Outplanned {

@@ -274,6 +274,11 @@ func (x *Executor) queueStatement(p *txn.Participant, r *state.Request) error {
 			return err
 		}
 	}
+	if r.Handed != nil {
+		if err := x.QueueHanding(p, r); err != nil {
+			return err
+		}
+	}
 	x.QueueAhead(p, r)
 	if x.queueDecoys(p, r); r.InOrder != nil {
 		if err := x.bindInOrder(p, r); err != nil {
@@ -289,6 +294,9 @@ func (x *Executor) queueItself(p *txn.Participant, r *state.Request) {
 		p.Conn().Queue(&r.Probe.Query, r.ProbeHandler())
 	}
 	queueQuery(p.Conn().Conn, r)
+	if r.Handed != nil && r.Kind != analyze.CopyIn {
+		p.Conn().QueueSilent(&state.EndHanding)
+	}
 	x.Deferral.QueueDrawn(p)
 	x.queueAfterDecoys(p, r)
 	x.queueAfterUses(p, r)

@@ -209,6 +209,9 @@ func (s *session) bindInStore(p *portal) error {
 	if p.participant != nil || p.tag != "" || st.Plan == nil || st.Kind != analyze.Select || len(st.Writes) > 0 || st.State.SetsLocally {
 		return nil
 	}
+	if function, _ := s.spans(st.Statement); function {
+		return nil
+	}
 	r := state.Request{Statement: st.Statement, Sent: st.source, Query: p.query, Portal: wire.Portal{Name: p.storeName(), MaxRows: 1, BindOnly: true}}
 	_, err := s.dispatch(&r)
 	if err == nil {

@@ -66,6 +66,9 @@ type call struct {
 
 // dispatch runs a statement, sends its description and rows to the client, and returns its tag.
 func (s *session) dispatch(r *state.Request) (string, error) {
+	if r.AfterTriggers != nil || r.State.Calls {
+		return s.dispatchTied(r)
+	}
 	return s.run(r, (*call).choose)
 }
 
@@ -97,7 +100,7 @@ func (c *call) choose() program {
 			return plain
 		}
 	}
-	if !c.Simple {
+	if !c.Simple && c.s.Tx.Nesting == 0 {
 		c.s.Clock.NextMessage(1)
 	}
 	if alone {

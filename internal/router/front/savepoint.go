@@ -11,7 +11,7 @@ import (
 // Every participant has every open savepoint: one that begins late makes them from the log.
 
 func (s *session) savepoint(r *state.Request) (string, error) {
-	if s.Tx.State != state.Explicit {
+	if s.Tx.State != state.Explicit && s.Tx.Nesting == 0 {
 		return "", state.OutsideBlock("SAVEPOINT")
 	}
 	if err := s.Keys.CheckKeys(); err != nil { // a rollback to it would drop their notes

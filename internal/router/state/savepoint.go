@@ -26,7 +26,7 @@ func (tx *Transaction) Savepoints() (at []int) {
 
 // FindSavepoint returns a savepoint's place in the log.
 func (tx *Transaction) FindSavepoint(command, name string) (at int, err error) {
-	if tx.State != Explicit {
+	if tx.State != Explicit && tx.Nesting == 0 {
 		return 0, OutsideBlock(command)
 	}
 	for _, at := range slices.Backward(tx.Savepoints()) {

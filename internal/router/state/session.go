@@ -44,6 +44,7 @@ type Session struct {
 	Tx      Transaction
 	Attempt Attempt
 	Out     reply.Output
+	Handing *Handing                       // while a statement leaves its AFTER triggers to the router
 	Doomed  error                          // ends the session at its next message
 	Parsing time.Time                      // when a Parse or Bind began what is not yet a transaction here, if that is timed
 	killed  atomic.Pointer[pgconn.PgError] // ends it at once; see kill
@@ -61,7 +62,7 @@ func (s *Session) Analyze(sql string) ([]analyze.Statement, error) {
 	if s.Tx.View, err = s.Tracker.Current(s.Tx.Context()); err != nil {
 		return nil, err
 	}
-	found, err := cmp.Or(s.Tx.Analyzer, s.Tx.View.Analyzer).Get(sql, s.Env.Path)
+	found, err := s.Planner().Get(sql, s.Env.Path)
 	for i := range found {
 		found[i].Converted = wire.NeedsConverting(found[i].SQL, s.Env.Encoding)
 	}

@@ -26,6 +26,7 @@ type Transaction struct {
 	*txn.Tx
 	block
 	Notifies ByStore[bool] // the participant may have sent a notification
+	Nesting  int           // of the statements whose stored code the router is running
 }
 
 // block is cleared when a transaction ends.

@@ -21,6 +21,10 @@ type Cache struct {
 	catalog      *catalog.Catalog
 	bodies       sync.Map // *catalog.Function -> body
 	keptKeywords sync.Map // by function
+	hands        bool
+	handing      func() *Cache
+
+	Copies sync.Map // lets another package keep its work on a function
 
 	storedTime  func() storedTime
 	pidUses     func() pidUses
@@ -55,6 +59,7 @@ func NewCache(c *catalog.Catalog) *Cache {
 		columnNames: sync.OnceValue(func() map[string]holdings { return columnNames(c) }),
 	}
 	cache.code, cache.hasXminView = sync.OnceValue(cache.findCode), sync.OnceValue(cache.findXminView)
+	cache.handing = sync.OnceValue(cache.newHanding)
 	cache.idSources = sync.OnceValue(cache.findIDSources)
 	cache.pidUses, cache.storedTime = sync.OnceValue(cache.findPIDUses), sync.OnceValue(cache.findStoredTime)
 	return cache

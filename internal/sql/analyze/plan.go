@@ -106,6 +106,7 @@ type Plan struct {
 	Changes       []Change  // its deletes and updates, and those of its functions, but not what foreign keys make of them
 	Actions       []Change  // what they do make of them
 	AfterTriggers []Trigger // that it may fire and that cannot be deferred
+	Handed        []Trigger // those of them that a router runs, and that the rest of the plan leaves out; see Cache.Handing
 
 	Opaque        bool // may touch tables that are not listed
 	MayWrite      bool // may change data or schema; using a sequence or taking a lock does not count
@@ -145,7 +146,7 @@ type Plan struct {
 	SeenToWrite Flag // a store has found that it writes, although nothing here shows that
 
 	// Memos let other packages keep work with the plan.
-	Memo, StepMemo, HotMemo, LocalMemo, JoinMemo, ShareMemo, PointMemo, StampMemo, BarrierMemo, TimeMemo atomic.Value
+	Memo, StepMemo, HotMemo, LocalMemo, JoinMemo, ShareMemo, PointMemo, StampMemo, BarrierMemo, TimeMemo, RoutineMemo atomic.Value
 
 	Path    []string // the search_path that names were resolved by
 	Version int64    // of the catalog

@@ -288,7 +288,10 @@ func (a *analysis) triggers(s scope, r *catalog.Relation, events catalog.Event, 
 		if fired == 0 || fired == catalog.Update && t.Columns != nil && !sets(columns, t.Columns) {
 			continue
 		}
-		a.depend(s, t.When, false)
+		if a.depend(s, t.When, false); a.hands(s, t) {
+			add(&a.plan.Handed, Trigger{r, t})
+			continue
+		}
 		a.function(s, t.Function)
 		a.xmin.dynamic = append(a.xmin.dynamic, t.Arguments)
 		if !t.Before && !t.Instead && !t.Deferrable {

@@ -139,6 +139,7 @@ const (
 
 // Trigger is a trigger that is not disabled.
 type Trigger struct {
+	OID         uint32
 	Name        string
 	Events      Event
 	Columns     []*Column // of UPDATE OF
@@ -146,8 +147,10 @@ type Trigger struct {
 	Before      bool
 	Instead     bool
 	Deferrable  bool
-	Deferred    bool // at first
-	Transitions bool // it has a transition table
+	Deferred    bool   // at first
+	Transitions bool   // it has a transition table
+	OldTable    string // their names
+	NewTable    string
 	Function    *Function
 	Arguments   string // each with a comma after it
 	When        Dependencies

@@ -110,7 +110,8 @@ SELECT json_build_object(
 
 'Triggers', (SELECT json_agg(x ORDER BY x.name) FROM (
     SELECT tgrelid::int8 AS relation, tgname AS name, tgtype AS type, tgattr::int2[] AS numbers, num_nonnulls(tgoldtable, tgnewtable) > 0 AS transitions,
-        tgdeferrable AS deferrable, tginitdeferred AS deferred, tgfoid::int8 AS functionoid, tgqual::text AS tree, replace(encode(tgargs, 'escape'), chr(92) || '000', ',') AS arguments
+        tgdeferrable AS deferrable, tginitdeferred AS deferred, tgfoid::int8 AS functionoid, cleave.own_condition(tgqual::text) AS tree,
+        trig.oid::int8, tgoldtable AS oldtable, tgnewtable AS newtable, replace(encode(tgargs, 'escape'), chr(92) || '000', ',') AS arguments
     FROM trig JOIN app ON app.oid = tgrelid WHERE NOT tgisinternal AND NOT ours AND tgenabled <> 'D') x),
 
 'ForeignKeys', (SELECT json_agg(x) FROM (

@@ -215,7 +215,7 @@ BEGIN
     PERFORM cleave.require_no_cycle(scope), cleave.require_own_sequences(scope), cleave.require_own_parents(scope), cleave.require_rounded_stamps();
     PERFORM cleave.exhaust_sequences(scope), cleave.seal_materialized_views(scope);
     PERFORM cleave.watch_reference_table(), cleave.seal_extension_tables(), cleave.share_time(scope);
-    PERFORM cleave.provide_readers();
+    PERFORM cleave.provide_readers(), cleave.follow_triggers(scope);
 END $$;
 
 REVOKE ALL ON FUNCTION cleave.may_be_unseen, cleave.has_spent_arrivals, cleave.repairs, cleave.in_disrepair, cleave.repair FROM PUBLIC;

@@ -72,6 +72,7 @@ END $$;
 CREATE FUNCTION cleave.release_built_ins() RETURNS void LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
 BEGIN
     PERFORM cleave.allow_unwatched_ddl(), cleave.release_signals(), cleave.release_roles(), cleave.release_dynamic_reads();
+    PERFORM cleave.keep_triggers(tgrelid) FROM pg_trigger WHERE tgqual::text <> cleave.own_condition(tgqual::text) GROUP BY tgrelid;
     PERFORM cleave.restore_body(oid) FROM pg_proc WHERE prosrc ^@ '-- cleave replaces ';
     IF to_regproc('cleave_own_receive') IS NOT NULL THEN
         UPDATE pg_type SET typreceive = 'regclassrecv', typinput = 'regclassin' WHERE oid = 'regclass'::regtype;

@@ -1,0 +1,257 @@
+// Package routine runs PL/pgSQL that uses several stores: AFTER triggers, and functions that a statement only calls.
+//
+// PostgreSQL runs a copy of the function, in which each statement or expression that uses a table or the session is a call. The copy
+// names its next call in a notice, and returns. The router runs that as if its client had sent it, and then runs the copy again from the
+// start, with all the answers so far. The copy has no effects and depends on nothing else, so it comes the same way each time.
+// No backend ever waits for the router, and none has other rights than the client's.
+package routine
+
+import (
+	"fmt"
+	"regexp"
+	"slices"
+	"strconv"
+	"strings"
+
+	"github.com/jackc/pgx/v5"
+	pg "github.com/pganalyze/pg_query_go/v6"
+
+	"cleave/internal/pg/literal"
+	"cleave/internal/sql/analyze"
+	"cleave/internal/sql/catalog"
+)
+
+// A Copy is a function without its calls. It is shared, and does not change.
+type Copy struct {
+	function *catalog.Function
+	trigger  analyze.Trigger // if it is one's function
+
+	inputs, outputs []column // its arguments, or a trigger's variables; its result, or its OUT parameters
+	calls           []*call
+	blocks          []*block
+	body            string // has a mark for each part that depends on the types of a call's results
+	countsMatter    bool   // it looks at FOUND or ROW_COUNT
+	assignsTimes    bool   // it may make a time of a text, which a store would read by its own clock
+}
+
+type column struct{ name, sqlType string }
+
+// block is one of PL/pgSQL's.
+type block struct {
+	number    int
+	within    *block
+	protected bool // it has an EXCEPTION clause
+}
+
+// An Obstacle says why some code cannot span stores.
+type Obstacle string
+
+func (o Obstacle) Error() string { return string(o) }
+
+func obstacle(format string, args ...any) Obstacle { return Obstacle(fmt.Sprintf(format, args...)) }
+
+type copyKey struct {
+	function *catalog.Function
+	trigger  analyze.Trigger
+	path     string
+}
+
+type copied struct {
+	*Copy
+	err error
+}
+
+// copyOf returns a function's copy, or an Obstacle.
+func copyOf(c *analyze.Cache, f *catalog.Function, trigger analyze.Trigger, path []string) (*Copy, error) {
+	key := copyKey{f, trigger, strings.Join(path, "\x00")}
+	known, ok := c.Copies.Load(key)
+	if !ok {
+		made := copied{Copy: &Copy{function: f, trigger: trigger}}
+		if made.err = made.make(c, path); made.err != nil {
+			made.err = obstacle("function %s.%s %s", f.Schema, f.Name, made.err)
+		}
+		known, _ = c.Copies.LoadOrStore(key, made)
+	}
+	return known.(copied).Copy, known.(copied).err //nolint:forcetypeassert // the key has nothing else
+}
+
+func (c *Copy) make(cache *analyze.Cache, path []string) error {
+	switch f := c.function; {
+	case f.Language != "plpgsql":
+		return Obstacle("is not in PL/pgSQL")
+	case f.Definer != "" || f.Sets != nil || f.Path != nil:
+		return Obstacle("has SECURITY DEFINER or a SET clause")
+	case !f.Volatile || f.ReturnsSet || f.Variadic:
+		return Obstacle("is STABLE or VARIADIC, or returns a set")
+	case f.Drifted:
+		return Obstacle("differs between stores")
+	}
+	if c.assignsTimes = cache.AssignsTimes(c.function); c.assignsTimes && timeWord.MatchString(c.function.Source) {
+		return Obstacle("may assign 'now' or its like to a variable. Write now()")
+	}
+	w := &writer{Copy: c, cache: cache, path: path, scope: map[string]variable{"found": {}}}
+	declarations, err := w.declareInputs()
+	if err != nil {
+		return err
+	}
+	w.source = nameArguments(c.function.Source)
+	w.tokens = analyze.Tokens(w.source)
+	if err := w.screen(); err != nil {
+		return err
+	}
+	body := w.statement()
+	if w.err == nil && w.at < len(w.tokens) {
+		w.fail("has text after its last END")
+	}
+	c.body = fmt.Sprintf("<<%s>> DECLARE %s BEGIN %s %s END;", quote(c.function.Name), declarations, body, w.ending())
+	return w.err
+}
+
+var triggerVariables = []column{
+	{"tg_name", "name"}, {"tg_when", "text"}, {"tg_level", "text"}, {"tg_op", "text"}, {"tg_relid", "regclass"}, {"tg_relname", "name"},
+	{"tg_table_name", "name"}, {"tg_table_schema", "name"}, {"tg_nargs", "int4"}, {"tg_argv", "text[]"},
+}
+
+// declareInputs returns the declarations of what PostgreSQL gives a function.
+func (w *writer) declareInputs() (string, error) {
+	var out strings.Builder
+	declare := func(c column, given bool) {
+		w.scope[c.name] = variable{argument: true}
+		if fmt.Fprintf(&out, "%s %s", quote(c.name), c.sqlType); given {
+			w.inputs = append(w.inputs, c)
+			fmt.Fprintf(&out, " := cleave_values[%d]::%s", len(w.inputs), c.sqlType)
+		}
+		out.WriteString("; ")
+	}
+	if table := w.trigger.Table; table != nil {
+		tokens := analyze.Tokens(w.function.Source)
+		for _, v := range slices.Concat([]column{{"old", table.Qualified}, {"new", table.Qualified}}, triggerVariables) {
+			if slices.ContainsFunc(tokens, func(t analyze.Token) bool { return t.Text == v.name }) {
+				declare(v, true)
+			}
+		}
+		return out.String(), carries(table)
+	}
+	parameters, result, err := signature(w.function)
+	if err != nil {
+		return "", err
+	}
+	for i, p := range parameters {
+		c, alias := column{p.Name, typeName(p.ArgType)}, "cleave_arg_"+strconv.Itoa(i+1)
+		if c.name == "" {
+			c.name = alias
+		}
+		if declare(c, isInput(p)); c.name != alias {
+			w.scope[alias] = variable{}
+			fmt.Fprintf(&out, "%s ALIAS FOR %s; ", alias, quote(c.name))
+		}
+		if p.Mode == pg.FunctionParameterMode_FUNC_PARAM_OUT || p.Mode == pg.FunctionParameterMode_FUNC_PARAM_INOUT {
+			w.outputs, w.hasOut = append(w.outputs, c), true
+		}
+	}
+	if !w.hasOut {
+		w.outputs = []column{{"", typeName(result)}}
+	}
+	for _, c := range slices.Concat(w.inputs, w.outputs) {
+		if inexact.MatchString(c.sqlType) || w.hasOut && strings.HasPrefix(c.name, "cleave_arg_") && slices.Contains(w.outputs, c) {
+			return "", obstacle("takes or returns a value of type %s, or has an OUT parameter with no name", c.sqlType)
+		}
+	}
+	return out.String(), nil
+}
+
+func signature(f *catalog.Function) (parameters []*pg.FunctionParameter, result *pg.TypeName, _ error) {
+	trees, err := analyze.Parse("CREATE FUNCTION f(" + f.Arguments + ") RETURNS " + f.Result + " AS ''")
+	if err != nil {
+		return nil, nil, Obstacle("has a signature that cannot be read")
+	}
+	return analyze.Find[*pg.FunctionParameter](trees[0]), trees[0].Stmt.GetCreateFunctionStmt().ReturnType, nil
+}
+
+func isInput(p *pg.FunctionParameter) bool { return p.Mode != pg.FunctionParameterMode_FUNC_PARAM_OUT }
+
+// typeName leaves out the length that the grammar gives a bare CHARACTER or BIT.
+func typeName(t *pg.TypeName) string {
+	var parts pgx.Identifier
+	for _, name := range t.Names {
+		parts = append(parts, name.GetString_().GetSval())
+	}
+	return parts.Sanitize() + strings.Repeat("[]", min(len(t.ArrayBounds), 1))
+}
+
+func quote(name string) string { return pgx.Identifier{name}.Sanitize() }
+
+// inexact matches the types whose text would not read back as the same value in another statement.
+var inexact = regexp.MustCompile(`(^|[."])(xml|tsquery|seg|record|refcursor|unknown|any(element|array|nonarray|enum|range|multirange|compatible\w*))"?(\[\])?$`)
+
+// timeWord matches a value, a field or a constant that a time type would read by the clock.
+var timeWord = regexp.MustCompile(`(?i)(^|[({,'"])\s*(now|(today|tomorrow|yesterday)[\s\d:.+-]*)\s*($|[)},'"])`)
+
+// carries returns an Obstacle if a table's values would change on their way through a variable.
+func carries(table *catalog.Relation) error {
+	for _, c := range table.Columns {
+		if c.Collation != "" || inexact.MatchString(c.Type) || c.Base != nil && (c.Base.Collation != "" || inexact.MatchString(c.Base.Type)) {
+			return obstacle("uses %s, whose column %s has a collation, or a type whose text may read back as another value", table, c.Quoted)
+		}
+	}
+	return nil
+}
+
+// nameArguments puts names in place of $1 and its like.
+func nameArguments(source string) string {
+	return replaceParameters(source, func(n int) string { return " cleave_arg_" + strconv.Itoa(n) + " " })
+}
+
+func replaceParameters(text string, with func(n int) string) string {
+	var out strings.Builder
+	copied := 0
+	for _, t := range analyze.Tokens(text) {
+		if digits, ok := strings.CutPrefix(t.Text, "$"); ok && !t.Name {
+			if n, err := strconv.Atoi(digits); err == nil {
+				out.WriteString(text[copied:t.Start] + with(n))
+				copied = t.End
+			}
+		}
+	}
+	return out.String() + text[copied:]
+}
+
+// screen looks for the words that no copy could give their meaning.
+func (w *writer) screen() error {
+	for i, t := range w.tokens {
+		_, checked := w.cache.Catalog().CheckClock(t.Text)
+		switch {
+		case !t.Name:
+		case t.Text == "found" || t.Text == "row_count":
+			w.countsMatter = true
+		case t.Text == "tg_relid" && !strings.HasPrefix(w.joined(i+1, 6), "::regclass::text"):
+			return Obstacle("uses TG_RELID other than as TG_RELID::regclass::text")
+		case checked && w.cache.Catalog().Lookup(w.path, "", t.Text) == nil:
+			return obstacle("uses type %s, whose checks read the time or call a function", t.Text)
+		case slices.Contains([]string{"collate", "pg_context", "pg_exception_context", "pg_routine_oid", "assert_failure", "query_canceled"}, t.Text),
+			strings.HasPrefix(t.Text, "cleave_") && !strings.HasPrefix(t.Text, "cleave_arg_"):
+			return obstacle("uses %s", strings.ToUpper(t.Text))
+		}
+	}
+	return nil
+}
+
+func (w *writer) joined(from, n int) (text string) {
+	for _, t := range w.tokens[from:min(from+n, len(w.tokens))] {
+		text += t.Text
+	}
+	return text
+}
+
+// ending is for a function that runs past its last END.
+func (w *writer) ending() string {
+	what := "function"
+	if w.trigger.Table != nil {
+		what = "trigger procedure"
+	} else if w.hasOut || w.returnsVoid() {
+		return w.result("")
+	}
+	return "RAISE SQLSTATE '2F005' USING MESSAGE = " + literal.Text("control reached end of "+what+" without RETURN") + ";"
+}
+
+func (c *Copy) returnsVoid() bool { return c.function.Result == "void" }

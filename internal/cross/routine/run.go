@@ -1,0 +1,290 @@
+package routine
+
+import (
+	"encoding/json"
+	"errors"
+	"slices"
+	"strconv"
+	"strings"
+
+	"github.com/jackc/pgx/v5/pgconn"
+	"github.com/jackc/pgx/v5/pgproto3"
+
+	"cleave/internal/pg/literal"
+	"cleave/internal/pg/sqlstate"
+	"cleave/internal/pg/wire"
+)
+
+// Session is the client's, in the middle of one of its statements.
+type Session interface {
+	// Call runs a statement as if the client had sent it.
+	Call(wire.Query) (Answer, error)
+	// Evaluate runs queries that use no table in any store of the transaction. It returns their notices, even with an error.
+	Evaluate(...wire.Query) ([]*pgconn.Notice, error)
+	// Tell sends the client a notice.
+	Tell(*pgconn.Notice) error
+	// Catch returns a call's error if the transaction can go on after it, from a savepoint, and otherwise nil.
+	Catch(error) *pgconn.PgError
+	// TypeName returns a result's type as SQL.
+	TypeName(oid uint32) (string, error)
+	// Guesses says whether a copy may run on past calls that have yet to be answered.
+	Guesses() bool
+}
+
+// Answer is a call's.
+type Answer struct {
+	Columns []pgproto3.FieldDescription
+	Rows    [][][]byte
+	Count   int64
+}
+
+const (
+	// MaxBytes bounds what a router holds for one call's answer, one function's, and the events of one statement's triggers.
+	MaxBytes = 128 << 20
+
+	maxRuns    = 2000 // of one copy; each takes as long as all its calls so far
+	minGuesses = 16
+)
+
+// run is one call of a function.
+type run struct {
+	*Copy
+	session     Session
+	transitions map[string][]byte // see oldRows
+
+	values  [][]byte // its inputs, and then its calls' answers
+	bytes   int
+	counts  []string
+	results map[*call][]column
+	heard   int             // events other than calls that have been acted on
+	caught  *pgconn.PgError // the last error that it has been given
+	open    []*block        // those that have a savepoint
+}
+
+// finish runs a copy until it returns, and gives its outputs. Checks go ahead of its first run.
+func (r *run) finish(checks ...wire.Query) ([][]byte, error) {
+	r.results = map[*call][]column{}
+	outputs, err := r.repeat(checks)
+	if err == nil {
+		return outputs, r.leave(nil)
+	}
+	if e, ok := errors.AsType[*pgconn.PgError](err); ok {
+		located := *e
+		located.Position, located.InternalPosition, located.InternalQuery = 0, 0, ""
+		located.Where = strings.TrimSpace(e.Where + "\nPL/pgSQL function " + r.function.Name + "()")
+		*e = located
+	}
+	return nil, err
+}
+
+func (r *run) repeat(checks []wire.Query) ([][]byte, error) {
+	for range maxRuns {
+		if r.assignsTimes && slices.ContainsFunc(r.values, timeWord.Match) {
+			return nil, sqlstate.Errorf(sqlstate.Unsupported, "function %s uses several stores, and may assign 'now' or its like to a variable", r.function.Name)
+		}
+		known, guesses := len(r.counts), 0
+		if r.session.Guesses() {
+			guesses = max(minGuesses, known)
+		}
+		notices, failure := r.session.Evaluate(append(checks,
+			wire.Query{SQL: giveSQL, Params: [][]byte{literal.NullableArray(r.values), []byte(literal.Array(r.counts))}},
+			wire.Query{SQL: r.script(r.results, known, guesses), Once: true})...)
+		outputs, returned, err := r.follow(notices)
+		switch checks = nil; {
+		case err != nil || returned:
+			return outputs, err
+		case failure != nil:
+			return nil, r.own(failure)
+		case len(r.counts) == known:
+			return nil, sqlstate.Errorf(sqlstate.Unsupported, "function %s has taken another way when it ran again", r.function.Name)
+		}
+	}
+	return nil, sqlstate.Errorf(sqlstate.TooLarge, "function %s uses several stores, and has needed the results of more than %d statements", r.function.Name, maxRuns)
+}
+
+// own returns the function's error for its copy's.
+func (r *run) own(err error) error {
+	e, ok := errors.AsType[*pgconn.PgError](err)
+	if !ok {
+		return err
+	}
+	if r.caught != nil && e.Code == r.caught.Code && e.Message == r.caught.Message {
+		return r.caught
+	}
+	e.Where = ""
+	return err
+}
+
+// follow acts on a run's new events, as far as its guesses have been right.
+func (r *run) follow(notices []*pgconn.Notice) (outputs [][]byte, returned bool, err error) {
+	heard := 0
+	for _, n := range notices {
+		kind, number, values := r.eventOf(n)
+		if kind != callEvent {
+			if heard++; heard <= r.heard {
+				continue
+			}
+			r.heard++
+		}
+		right := true
+		switch kind {
+		case returnEvent:
+			return values, true, nil
+		case callEvent:
+			right, err = r.answer(r.calls[number], values)
+		case savepointEvent:
+			err = r.enter(r.blocks[number])
+		case rollbackEvent:
+			err = r.undo(r.blocks[number])
+		default:
+			n.Where = "PL/pgSQL function " + r.function.Name + "()"
+			err = r.session.Tell(n)
+		}
+		if err != nil || !right {
+			return nil, false, err
+		}
+	}
+	return nil, false, nil
+}
+
+// eventOf returns no kind for a notice of the function's own. One that imitates an event can ask for nothing that the function could not do.
+func (r *run) eventOf(n *pgconn.Notice) (kind string, number int, values [][]byte) {
+	var fields []*string
+	if n.Code != eventCode || json.Unmarshal([]byte(n.Message), &fields) != nil || len(fields) < 2 || fields[0] == nil || fields[1] == nil {
+		return "", 0, nil
+	}
+	number, err := strconv.Atoi(*fields[1])
+	if limit := map[bool]int{true: len(r.calls), false: len(r.blocks)}[*fields[0] == callEvent]; err != nil || number < 0 || number >= limit {
+		return "", 0, nil
+	}
+	for _, field := range fields[2:] {
+		values = append(values, bytesOf(field))
+	}
+	return *fields[0], number, values
+}
+
+func bytesOf(text *string) []byte {
+	if text == nil {
+		return nil
+	}
+	return append([]byte{}, *text...)
+}
+
+// answer runs a call, and says whether the copy has guessed its outcome.
+func (r *run) answer(c *call, arguments [][]byte) (guessed bool, _ error) {
+	q, err := r.query(c, arguments)
+	if err == nil {
+		err = r.leave(c.within)
+	}
+	if err != nil {
+		return false, err
+	}
+	a, err := r.session.Call(q)
+	if err == nil && c.use == takeValue && a.Count > 1 {
+		err = sqlstate.Errorf("21000", "query returned more than one row")
+	}
+	if err != nil {
+		return false, r.catch(c, err)
+	}
+	if c.use == takeValue && a.Count == 0 {
+		a.Rows, a.Count = [][][]byte{{nil}}, 1
+	}
+	if r.counts = append(r.counts, strconv.FormatInt(a.Count, 10)); c.use == countRows {
+		return a.Count == guessedCount || !r.countsMatter, nil
+	}
+	return false, r.keep(c, a)
+}
+
+// query gives a call's parameters their values, and the types that its variables have now.
+func (r *run) query(c *call, arguments [][]byte) (q wire.Query, _ error) {
+	var types []string
+	for _, v := range c.variables {
+		if v == oldRows || v == newRows {
+			types, q.Params = append(types, r.trigger.Table.Qualified+"[]"), append(q.Params, r.transitions[v])
+			continue
+		}
+		if len(arguments) < 2 || inexact.Match(arguments[0]) {
+			return q, sqlstate.Errorf(sqlstate.Unsupported, "function %s uses several stores, and cannot pass a value of the type of %s", r.function.Name, v)
+		}
+		types, q.Params, arguments = append(types, string(arguments[0])), append(q.Params, arguments[1]), arguments[2:]
+	}
+	q.SQL = replaceParameters(c.sql, func(n int) string { return "($" + strconv.Itoa(n) + "::" + types[n-1] + ")" })
+	return q, nil
+}
+
+func (r *run) keep(c *call, a Answer) error {
+	columns := []column{}
+	for _, field := range a.Columns {
+		name, err := r.session.TypeName(field.DataTypeOID)
+		if err != nil {
+			return err
+		}
+		columns = append(columns, column{string(field.Name), name})
+	}
+	if earlier, ok := r.results[c]; ok && !slices.Equal(earlier, columns) || slices.ContainsFunc(columns, func(c column) bool { return inexact.MatchString(c.sqlType) }) {
+		return sqlstate.Errorf(sqlstate.Unsupported, "function %s uses several stores, and cannot take results of these types: %s", r.function.Name, c.sql)
+	}
+	r.results[c] = columns
+	for _, row := range a.Rows {
+		for _, value := range row {
+			r.values, r.bytes = append(r.values, value), r.bytes+len(value)+1
+		}
+	}
+	if r.bytes > MaxBytes {
+		return sqlstate.Errorf(sqlstate.TooLarge, "function %s uses several stores, and has read more than %d MiB", r.function.Name, MaxBytes>>20)
+	}
+	return nil
+}
+
+// catch has the copy raise a call's error, if it has a handler that may want that.
+func (r *run) catch(c *call, err error) error {
+	if c.within.protection() == nil || len(r.open) == 0 {
+		return err
+	}
+	e := r.session.Catch(err)
+	if e == nil {
+		return err
+	}
+	r.caught, r.counts = e, append(r.counts, "-1")
+	for _, field := range []string{e.Code, e.Message, e.Detail, e.Hint, e.ColumnName, e.ConstraintName, e.DataTypeName, e.TableName, e.SchemaName} {
+		r.values = append(r.values, append([]byte{}, field...))
+	}
+	return r.command("ROLLBACK TO")
+}
+
+// Savepoint is the name of each that a block with an EXCEPTION clause has.
+const Savepoint = "cleave block"
+
+func (r *run) command(verb string) error {
+	_, err := r.session.Call(wire.Query{SQL: verb + " " + quote(Savepoint)})
+	return err
+}
+
+func (r *run) enter(b *block) error {
+	if err := r.leave(b.within); err != nil {
+		return err
+	}
+	r.open = append(r.open, b)
+	return r.command("SAVEPOINT")
+}
+
+// leave releases the savepoints of the blocks that the function has left, now that it is in this one.
+func (r *run) leave(now *block) error {
+	for len(r.open) > 0 && r.open[len(r.open)-1] != now.protection() {
+		r.open = r.open[:len(r.open)-1]
+		if err := r.command("RELEASE"); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (r *run) undo(b *block) error {
+	if err := r.leave(b); err != nil || len(r.open) == 0 {
+		return err
+	}
+	if err := r.command("ROLLBACK TO"); err != nil {
+		return err
+	}
+	return r.leave(b.within)
+}

@@ -1,0 +1,158 @@
+package routine
+
+import (
+	"encoding/json"
+	"slices"
+	"strconv"
+	"strings"
+
+	"github.com/jackc/pgx/v5/pgconn"
+
+	"cleave/internal/pg/literal"
+	"cleave/internal/pg/sqlstate"
+	"cleave/internal/sql/analyze"
+	"cleave/internal/sql/catalog"
+)
+
+// A statement's AFTER triggers all fire at its end. So a router can run them once the statement has returned, if nothing else happens at
+// that end which they could tell from its having happened already. Their stand-ins say what has fired; see 58_handed_triggers.sql.
+
+// Handed returns a statement with the plan that leaves its AFTER triggers to the router, or else an Obstacle.
+func Handed(c *analyze.Cache, st analyze.Statement) (analyze.Statement, error) {
+	found, err := c.Handing().Get(st.SQL, st.Path)
+	if err != nil {
+		return st, err
+	}
+	st.Plan = found[0].Plan
+	return st, Judge(c, st.Plan)
+}
+
+// Judge returns the Obstacle for such a plan, if there is one.
+func Judge(c *analyze.Cache, p *analyze.Plan) error {
+	known, ok := p.RoutineMemo.Load().(*memo)
+	if !ok {
+		known = &memo{obstacle: judge(c, p)}
+		p.RoutineMemo.Store(known)
+	}
+	return known.obstacle
+}
+
+func judge(c *analyze.Cache, p *analyze.Plan) error {
+	switch {
+	case len(p.AfterTriggers) > 0:
+		return obstacle("trigger %s on %s is fired by a function, a rule, a cascade or TRUNCATE", p.AfterTriggers[0].Name, p.AfterTriggers[0].Table)
+	case p.Kind < analyze.Select || p.Kind > analyze.CopyIn:
+		return Obstacle("the statement is no plain write")
+	case p.Opaque || p.SessionState || p.Unknown || p.State.ComputesRead || len(p.Drifted) > 0:
+		return Obstacle("the statement or a BEFORE trigger has dynamic SQL, a temporary table or a change of settings")
+	}
+	cascades := cascadesOf(p.Changes)
+	for _, change := range cascades {
+		if slices.ContainsFunc(change.Table.Triggers, func(t *catalog.Trigger) bool { return !t.Before && t.Events&eventOf(change) != 0 }) {
+			return obstacle("a cascade fires an AFTER trigger of %s", change.Table)
+		}
+	}
+	for _, t := range p.Handed {
+		switch table := t.Table; {
+		case table.Kind != catalog.Table || table.Root != table || table.HasRules:
+			return obstacle("%s is partitioned or a view, or has rules", table)
+		case slices.ContainsFunc(table.Triggers, func(other *catalog.Trigger) bool { return other.Deferrable }):
+			return obstacle("%s has a deferrable trigger", table)
+		case t.Row && t.Transitions:
+			return obstacle("trigger %s is for each row, and has a transition table", t.Name)
+		}
+		if _, err := copyOf(c, t.Function, t, p.Path); err != nil {
+			return err
+		}
+		reach := reachOf(c, t, p.Path)
+		if i := slices.IndexFunc(cascades, func(change analyze.Change) bool { return slices.Contains(reach, change.Table.Root) }); i >= 0 {
+			return obstacle("trigger %s uses %s, which a cascade changes", t.Name, cascades[i].Table)
+		}
+	}
+	return nil
+}
+
+func eventOf(change analyze.Change) catalog.Event {
+	if change.Deleted {
+		return catalog.Delete
+	}
+	return catalog.Update
+}
+
+// cascadesOf returns what foreign keys make of some changes, in any store.
+func cascadesOf(changes []analyze.Change) []analyze.Change {
+	all, seen := slices.Clone(changes), map[[2]any]bool{}
+	for i := 0; i < len(all); i++ { // it grows
+		change := all[i]
+		for _, key := range slices.Concat(change.Table.ReferencedBy, change.Table.Root.ReferencedBy) {
+			action := key.OnDelete
+			if !change.Deleted {
+				action = key.OnUpdate
+			}
+			sets := change.Deleted || slices.ContainsFunc(key.ParentColumns, func(c *catalog.Column) bool { return c.Generated || slices.Contains(change.Columns, c) })
+			if way := [2]any{key, change.Deleted}; sets && action != catalog.NoAction && action != catalog.Restrict && !seen[way] {
+				seen[way] = true
+				all = append(all, analyze.Change{Table: key.Child, Deleted: change.Deleted && action == catalog.Cascade, Columns: key.ChildColumns})
+			}
+		}
+	}
+	return all[len(changes):]
+}
+
+// reachOf returns a trigger's table, and all that its function can use.
+func reachOf(c *analyze.Cache, t analyze.Trigger, path []string) []*catalog.Relation {
+	return append(tablesOf(c.Routine(t.Function, path)), t.Table.Root)
+}
+
+// note is a stand-in's.
+type note struct {
+	Schema, Table, Operation string
+	Arguments                []string // the last is the trigger's name
+	Old, New                 *string  // rows, or for a statement arrays of them
+}
+
+var errNote = sqlstate.Errorf(sqlstate.InsufficientPrivilege, "only cleave's own triggers may raise SQLSTATE %s", sqlstate.TriggerNote)
+
+// Fire runs the trigger that a notice tells of. The plan is the statement's, from Handed.
+func Fire(s Session, c *analyze.Cache, p *analyze.Plan, notice *pgconn.Notice) error {
+	var n note
+	if !isStandIns(notice) || json.Unmarshal([]byte(notice.Message), &n) != nil || len(n.Arguments) == 0 {
+		return errNote
+	}
+	name, arguments := n.Arguments[len(n.Arguments)-1], n.Arguments[:len(n.Arguments)-1]
+	i := slices.IndexFunc(p.Handed, func(t analyze.Trigger) bool {
+		return t.Name == name && t.Table.Name == n.Table && t.Table.Schema == n.Schema
+	})
+	if i < 0 {
+		return sqlstate.Errorf(sqlstate.Retry, "trigger %q has fired, and the router did not expect that", name)
+	}
+	t := p.Handed[i]
+	copied, err := copyOf(c, t.Function, t, p.Path)
+	if err != nil {
+		return err
+	}
+	r := &run{Copy: copied, session: s}
+	given := map[string][]byte{
+		"tg_name": []byte(name), "tg_when": []byte("AFTER"), "tg_level": []byte("ROW"), "tg_op": []byte(n.Operation), "tg_relid": []byte(t.Table.Qualified),
+		"tg_relname": []byte(n.Table), "tg_table_name": []byte(n.Table), "tg_table_schema": []byte(n.Schema), "tg_nargs": []byte(strconv.Itoa(len(arguments))),
+	}
+	if len(arguments) > 0 {
+		given["tg_argv"] = []byte("[0:" + strconv.Itoa(len(arguments)-1) + "]=" + literal.Array(arguments))
+	}
+	if t.Row {
+		given["old"], given["new"] = bytesOf(n.Old), bytesOf(n.New)
+	} else {
+		given["tg_level"], r.transitions = []byte("STATEMENT"), map[string][]byte{oldRows: bytesOf(n.Old), newRows: bytesOf(n.New)}
+	}
+	for _, input := range copied.inputs {
+		r.values = append(r.values, given[input.name])
+	}
+	_, err = r.finish()
+	return err
+}
+
+// isStandIns says whether a stand-in has raised a notice, with no function between it and the statement. Only cleave creates functions in
+// its schema, and any other name that reads like one has to be quoted.
+func isStandIns(n *pgconn.Notice) bool {
+	return strings.Contains(n.Where, " cleave.note_trigger()") && !strings.ContainsAny(n.Where, "\"\n")
+}

@@ -1,0 +1,39 @@
+package analyze
+
+import "cleave/internal/sql/catalog"
+
+// Handing returns a cache whose plans leave out the AFTER triggers that a statement itself fires, and list them in Handed.
+func (c *Cache) Handing() *Cache { return c.handing() }
+
+func (c *Cache) newHanding() *Cache {
+	handing := NewCache(c.catalog)
+	handing.hands = true
+	return handing
+}
+
+func (a *analysis) hands(s scope, t *catalog.Trigger) bool {
+	return a.cache.hands && s.own && !s.acting && !s.stored && !t.Before && !t.Instead && !t.Deferrable && t.Events&catalog.Truncate == 0
+}
+
+// AssignsTimes says whether a function may assign a text, which could be 'now', to a variable that holds a time.
+func (c *Cache) AssignsTimes(f *catalog.Function) bool { return c.mayAssignText(f, c.body(f)) }
+
+// Token is a piece of SQL or PL/pgSQL. Each character of an operator is one.
+type Token struct {
+	Start, End int
+	Text       string // a name is as PostgreSQL folds it
+	Word       bool   // it is a keyword, or a name without quotes
+	Name       bool   // it is that, or a name in quotes
+}
+
+// Tokens returns a text's.
+func Tokens(text string) (all []Token) {
+	for t := next(text, 0); t.kind != endToken; t = next(text, t.end) {
+		token := Token{Start: t.start, End: t.end, Text: text[t.start:t.end], Word: t.kind == wordToken}
+		if token.Name = token.Word || t.kind == otherToken && text[t.start] == '"'; token.Name {
+			token.Text = catalog.SplitName(token.Text)[0]
+		}
+		all = append(all, token)
+	}
+	return all
+}

@@ -1,0 +1,136 @@
+-- Hands a statement's AFTER triggers to its router, which runs their functions across stores. See internal/cross/routine.
+--
+-- Each AFTER trigger of such a table gets a condition that is false while cleave.handing is set, and an internal stand-in that
+-- fires only then, and tells the router of the event. So PostgreSQL still decides what fires, and in which order. Any other
+-- statement fires the triggers themselves, and meets the guards if they use another store.
+
+-- Returns a trigger's stored condition without cleave's part.
+CREATE FUNCTION cleave.own_condition(tree text) RETURNS text LANGUAGE sql IMMUTABLE STRICT
+RETURN CASE WHEN tree ~ '^\{COALESCE[^}]* 99 108 101 97 118 101 46 104 97 110 100 105 110 103 \]\}' -- the setting's name
+    THEN substring(tree FROM '^(?:[^}]*\}){7} (.*)\) :location -?\d+\}$') ELSE tree END;
+
+-- Any role can change a setting, so its value is signed, and good for one transaction.
+CREATE FUNCTION cleave.hand_triggers(given text) RETURNS void LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
+BEGIN
+    PERFORM cleave.require_token(given);
+    EXECUTE 'SELECT FROM cleave.mould'; -- brings the triggers of a table that the transaction has locked up to date
+    given := set_config('cleave.handing', cleave.time_signature('handing ' || pg_backend_pid()), true);
+END $$;
+
+CREATE FUNCTION cleave.is_handing() RETURNS boolean LANGUAGE plpgsql STABLE SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
+BEGIN
+    RETURN (current_setting('cleave.handing', true) = cleave.time_signature('handing ' || pg_backend_pid())) IS TRUE;
+END $$;
+
+-- The stand-ins' function. Its last argument is the trigger's name. It has its caller's rights, and concat calls no cast.
+CREATE FUNCTION cleave.note_trigger() RETURNS trigger LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
+DECLARE
+    stack    text;
+    old_text text;
+    new_text text;
+BEGIN
+    GET DIAGNOSTICS stack = PG_CONTEXT;
+    IF NOT cleave.is_handing() THEN
+        PERFORM cleave.doom('42501', 'only a cleave router may set cleave.handing', 'Reset it.');
+    ELSIF strpos(stack, E'\n') > 0 THEN
+        PERFORM cleave.doom('0A000', format('a function has written %I.%I inside a statement whose triggers use several stores', TG_TABLE_SCHEMA, TG_TABLE_NAME),
+            'Write that table in a statement of its own, or in an AFTER trigger.');
+    END IF;
+    IF TG_LEVEL = 'ROW' THEN
+        old_text := nullif(concat(OLD), '');
+        new_text := nullif(concat(NEW), '');
+    END IF;
+    IF TG_LEVEL = 'STATEMENT' AND TG_NAME ~ '_old_' THEN
+        old_text := (SELECT concat(coalesce(array_agg(cleave_old.*), '{}')) FROM cleave_old);
+    END IF;
+    IF TG_LEVEL = 'STATEMENT' AND TG_NAME ~ '_new_' THEN
+        new_text := (SELECT concat(coalesce(array_agg(cleave_new.*), '{}')) FROM cleave_new);
+    END IF;
+    RAISE INFO USING ERRCODE = 'CL050', MESSAGE = json_build_object(
+        'Schema', TG_TABLE_SCHEMA, 'Table', TG_TABLE_NAME, 'Operation', TG_OP, 'Arguments', TG_ARGV, 'Old', old_text, 'New', new_text);
+    RETURN NULL;
+END $$;
+
+-- The triggers that can be handed over, each with a name for its stand-in that sorts as its own does, and changes with its definition.
+CREATE FUNCTION cleave.handed_triggers(rel oid) RETURNS TABLE (trigger oid, stand_in name, enabled "char") LANGUAGE sql STABLE SET search_path = pg_catalog, pg_temp AS $$
+    SELECT t.oid, concat('cleave_after_', to_char(row_number() OVER (ORDER BY tgname), 'FM0000'), '_',
+        CASE WHEN tgoldtable IS NOT NULL THEN 'old_' END, CASE WHEN tgnewtable IS NOT NULL THEN 'new_' END,
+        left(md5(concat_ws(' ', t.oid, tgname, tgtype, tgattr, encode(tgargs, 'hex'), cleave.own_condition(tgqual::text), tgqual::text = cleave.own_condition(tgqual::text))), 16))::name,
+        tgenabled
+    FROM pg_trigger t JOIN pg_proc f ON f.oid = tgfoid JOIN pg_class c ON c.oid = tgrelid
+    WHERE tgrelid = rel AND relkind = 'r' AND NOT relispartition AND NOT tgisinternal AND NOT tgdeferrable AND tgtype & 66 = 0 AND tgtype & 32 = 0
+        AND pronamespace <> 'cleave'::regnamespace
+$$;
+
+-- Leaves a table's triggers as the application made them. The caller must have shut out its writers.
+CREATE FUNCTION cleave.keep_triggers(rel oid) RETURNS void LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
+BEGIN
+    PERFORM cleave.remove_triggers(ARRAY(SELECT oid FROM pg_trigger WHERE tgrelid = rel AND tgfoid = 'cleave.note_trigger'::regproc));
+    IF EXISTS (SELECT FROM pg_trigger WHERE tgrelid = rel AND tgqual::text <> cleave.own_condition(tgqual::text)) THEN
+        UPDATE pg_trigger SET tgqual = CASE WHEN cleave.own_condition(tgqual::text) !~ '^\{CONST [^[]*\[ 1 ' THEN cleave_own_condition(cleave.own_condition(tgqual::text)) END
+        WHERE tgrelid = rel AND tgqual::text <> cleave.own_condition(tgqual::text);
+        UPDATE pg_class SET relhastriggers = true WHERE oid = rel;
+    END IF;
+END $$;
+
+-- The catalog's users go on seeing the application's own conditions.
+CREATE FUNCTION cleave.hide_conditions() RETURNS void LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
+BEGIN
+    IF cleave.claim_built_in('pg_get_triggerdef(oid)') THEN
+        PERFORM cleave.add_helpers($ddl$
+            CREATE OR REPLACE FUNCTION pg_catalog.cleave_own_condition(text) RETURNS pg_node_tree LANGUAGE internal STRICT AS 'byteasend';
+            CREATE OR REPLACE FUNCTION pg_catalog.cleave_trigger(definition text) RETURNS text LANGUAGE plpgsql IMMUTABLE STRICT PARALLEL SAFE
+            SET search_path = pg_catalog, pg_temp AS $body$
+            DECLARE
+                part text := $re$ WHEN \(COALESCE\(NULLIF\(\(?"?current_setting"?\('cleave\.handing'::"?text"?, true\) = ''::"?text"?\)?, true\), $re$;
+            BEGIN
+                RETURN regexp_replace(regexp_replace(definition, part || 'true\)\)', ''), part || '(.*)\)\) EXECUTE FUNCTION ', ' WHEN (\1) EXECUTE FUNCTION ');
+            END $body$ $ddl$);
+        PERFORM cleave.give_body('pg_get_triggerdef(oid)', 'SELECT pg_catalog.cleave_trigger(pg_catalog.pg_get_triggerdef($1))'),
+            cleave.give_body('pg_get_triggerdef(oid, boolean)', 'SELECT pg_catalog.cleave_trigger(pg_catalog.pg_get_triggerdef($1, $2))'), cleave.replan();
+    END IF;
+END $$;
+
+-- Gives a table's triggers their stand-ins, unless they have them. That holds no writer.
+CREATE FUNCTION cleave.stand_in_for_triggers(rel regclass) RETURNS void LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp SET lock_timeout = '2s' AS $$
+DECLARE
+    t     pg_trigger;
+    added oid;
+    blank text;
+    own   text;
+BEGIN
+    FOR locked IN 0 .. 1 LOOP
+        IF ARRAY(SELECT concat(stand_in, enabled) FROM cleave.handed_triggers(rel) ORDER BY stand_in)
+            = ARRAY(SELECT concat(tgname, tgenabled) FROM pg_trigger WHERE tgrelid = rel AND tgfoid = 'cleave.note_trigger'::regproc ORDER BY tgname)
+        THEN
+            RETURN;
+        END IF;
+        PERFORM cleave.keep_steps_out(), cleave.lock_definition(rel);
+    END LOOP;
+    PERFORM cleave.hide_conditions(), cleave.keep_triggers(rel);
+    FOR t IN SELECT g.* FROM cleave.handed_triggers(rel) JOIN pg_trigger g ON g.oid = trigger LOOP
+        added := (cleave.add_triggers(rel, $ddl$CREATE TRIGGER cleave_after AFTER INSERT ON cleave.mould
+            WHEN (COALESCE(NULLIF(current_setting('cleave.handing', true) = '', true), true)) EXECUTE FUNCTION cleave.note_trigger()$ddl$))[1];
+        blank := (SELECT tgqual::text FROM pg_trigger WHERE oid = added);
+        own := coalesce(t.tgqual::text, cleave.own_condition(blank));
+        UPDATE pg_trigger SET tgqual = cleave_own_condition(concat(substring(blank FROM '^(?:[^}]*\}){7} '), own, ') :location -1}')) WHERE oid = t.oid;
+        UPDATE pg_trigger SET tgname = (SELECT stand_in FROM cleave.handed_triggers(rel) WHERE trigger = t.oid), tgisinternal = true,
+            tgtype = t.tgtype, tgattr = t.tgattr, tgenabled = t.tgenabled,
+            tgnargs = t.tgnargs + 1, tgargs = t.tgargs || convert_to(t.tgname, getdatabaseencoding()) || '\x00'::bytea,
+            tgoldtable = CASE WHEN t.tgoldtable IS NOT NULL THEN 'cleave_old' END, tgnewtable = CASE WHEN t.tgnewtable IS NOT NULL THEN 'cleave_new' END,
+            tgqual = cleave_own_condition(format('{BOOLEXPR :boolop and :args ({BOOLEXPR :boolop not :args (%s) :location -1} %s) :location -1}', blank, own))
+        WHERE oid = added;
+        INSERT INTO pg_depend (classid, objid, objsubid, refclassid, refobjid, refobjsubid, deptype)
+        VALUES ('pg_trigger'::regclass, added, 0, 'pg_trigger'::regclass, t.oid, 0, 'a');
+    END LOOP;
+    UPDATE pg_class SET relhastriggers = true WHERE oid = rel;
+END $$;
+
+-- Follows DDL, which has shut out the writers of any table whose triggers it has changed.
+CREATE FUNCTION cleave.follow_triggers(scope oid[]) RETURNS void LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
+BEGIN
+    PERFORM cleave.stand_in_for_triggers(rel) FROM unnest(scope) rel
+    WHERE EXISTS (SELECT FROM pg_trigger WHERE tgrelid = rel AND tgfoid = 'cleave.note_trigger'::regproc OFFSET 0);
+END $$;
+
+REVOKE ALL ON FUNCTION cleave.handed_triggers, cleave.keep_triggers, cleave.hide_conditions, cleave.stand_in_for_triggers, cleave.follow_triggers FROM PUBLIC;

@@ -1,0 +1,129 @@
+// Package routines_test runs triggers and functions that use several stores, and expects what one PostgreSQL gives.
+package routines_test
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"strings"
+	"testing"
+
+	"github.com/jackc/pgx/v5/pgconn"
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"cleave/internal/testkit/clustertest"
+	"cleave/internal/testkit/pgtest"
+)
+
+// client records all that it is told.
+type client struct {
+	t        *testing.T
+	conn     *pgconn.PgConn
+	extended bool
+	notices  []string
+}
+
+func connect(t *testing.T, dsn string) *client {
+	config, err := pgconn.ParseConfig(dsn + "&timezone=UTC")
+	require.NoError(t, err)
+	c := &client{t: t}
+	config.OnNotice = func(_ *pgconn.PgConn, n *pgconn.Notice) { c.notices = append(c.notices, n.Severity+" "+n.Message) }
+	c.conn, err = pgconn.ConnectConfig(t.Context(), config)
+	require.NoError(t, err)
+	t.Cleanup(func() { _ = c.conn.Close(context.Background()) })
+	return c
+}
+
+// run returns a statement's answer, a line for each part.
+func (c *client) run(sql string) (answer []string) {
+	c.notices = nil
+	var results []*pgconn.Result
+	var err error
+	if c.extended {
+		if _, err = c.conn.Prepare(c.t.Context(), "", sql, nil); err == nil {
+			results = []*pgconn.Result{c.conn.ExecPrepared(c.t.Context(), "", nil, nil, nil).Read()}
+			err = results[0].Err
+		}
+	} else {
+		results, err = c.conn.Exec(c.t.Context(), sql).ReadAll()
+	}
+	if e, ok := errors.AsType[*pgconn.PgError](err); ok {
+		if e.Code == "0A000" {
+			c.t.Log(sql, e.Message, e.Detail)
+		}
+		return append(c.notices, strings.Join([]string{"ERROR", e.Code, e.Message, e.Hint, e.ConstraintName}, " "))
+	}
+	require.NoError(c.t, err)
+	for _, r := range results {
+		for _, field := range r.FieldDescriptions {
+			answer = append(answer, fmt.Sprint(field.Name, " ", min(field.DataTypeOID, 16384)))
+		}
+		for _, row := range r.Rows {
+			answer = append(answer, fmt.Sprintf("%q", row))
+		}
+		answer = append(answer, r.CommandTag.String())
+	}
+	return append(c.notices, answer...)
+}
+
+// pair is a cluster and a plain server that have had the same statements.
+type pair struct {
+	t             *testing.T
+	cluster       *clustertest.Cluster
+	routed, plain *client
+}
+
+func newPair(t *testing.T) *pair {
+	t.Parallel()
+	p := &pair{t: t, cluster: clustertest.Start(t, clustertest.Options{Stores: []string{"shared", "east", "west"}})}
+	server := pgtest.Start(t)
+	admin := pgtest.Connect(t, server.DSN)
+	for _, sql := range []string{`CREATE ROLE app SUPERUSER LOGIN PASSWORD 'app'`, `CREATE DATABASE app TEMPLATE template0 ENCODING 'UTF8' LOCALE 'C.UTF-8'`} {
+		_, err := admin.Exec(t.Context(), sql)
+		require.NoError(t, err)
+	}
+	p.routed, p.plain = connect(t, p.cluster.DSN(0)), connect(t, "postgres://app:app@"+server.Addr+"/app?sslmode=disable")
+	p.must(read(t, "schema.sql"))
+	p.cluster.Run("group", "create", "east", "--owner", "east", "--tables", "orders,lines")
+	p.cluster.Run("group", "create", "west", "--owner", "west", "--tables", "stock,holds")
+	return p
+}
+
+func read(t *testing.T, name string) string {
+	text, err := os.ReadFile("testdata/" + name)
+	require.NoError(t, err)
+	return string(text)
+}
+
+func (p *pair) split() {
+	for _, group := range []string{"east", "west"} {
+		p.cluster.Run("move", group, "--to", group)
+		p.cluster.Run("flip", group)
+	}
+}
+
+func (p *pair) must(sql string) {
+	for _, c := range []*client{p.plain, p.routed} {
+		_, err := c.conn.Exec(p.t.Context(), sql).ReadAll()
+		require.NoError(p.t, err, sql)
+	}
+}
+
+func (p *pair) same(sql string) bool {
+	return assert.Equal(p.t, p.plain.run(sql), p.routed.run(sql), sql)
+}
+
+// sameRows compares all tables, and then puts them back as they were.
+func (p *pair) sameRows() bool {
+	same := true
+	for _, sql := range []string{
+		`SELECT entry FROM log ORDER BY n`, `SELECT to_jsonb(o) - 'at' FROM orders o ORDER BY id`, `SELECT * FROM lines ORDER BY id`,
+		`SELECT * FROM stock ORDER BY good`, `SELECT order_id, good, quantity FROM holds ORDER BY n`,
+	} {
+		same = p.same(sql) && same
+	}
+	p.must(`DELETE FROM holds; DELETE FROM lines; DELETE FROM orders; DELETE FROM log; UPDATE stock SET free = 10`)
+	return same
+}

@@ -1,0 +1,112 @@
+package routines_test
+
+import (
+	"strings"
+	"testing"
+
+	"github.com/jackc/pgx/v5/pgconn"
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+)
+
+func (p *pair) playCases(stage string) {
+	p.t.Log(stage)
+	for text := range strings.SplitSeq(read(p.t, "cases.txt"), "\n\n") {
+		for _, sql := range strings.Split(strings.TrimSpace(text), "\n")[1:] {
+			p.same(sql)
+		}
+		p.routed.extended, p.plain.extended = !p.routed.extended, !p.plain.extended
+		p.sameRows()
+	}
+	require.False(p.t, p.t.Failed(), stage)
+}
+
+func TestCasesAtEachStageOfAMove(t *testing.T) {
+	p := newPair(t)
+	p.cluster.Run("move", "east", "--to", "east")
+	p.playCases("while a group is copied")
+	p.cluster.Run("flip", "east")
+	p.cluster.Run("move", "west", "--to", "west")
+	p.cluster.Run("flip", "west")
+	p.routed.extended, p.plain.extended = true, true
+	p.playCases("in three stores")
+	p.cluster.Run("reverse", "east")
+	p.cluster.Run("finish", "west", "--yes")
+	p.routed.extended, p.plain.extended = false, false
+	p.playCases("after a reversal and a finish")
+}
+
+func TestCopyFiresTriggers(t *testing.T) {
+	p := newPair(t)
+	p.split()
+	p.must(`INSERT INTO orders (id) VALUES (1)`)
+	for _, c := range []*client{p.plain, p.routed} {
+		_, err := c.conn.CopyFrom(t.Context(), strings.NewReader("1\t1\t1\t2\n2\t1\t2\t3\n"), `COPY lines FROM STDIN`)
+		require.NoError(t, err)
+		_, err = c.conn.CopyFrom(t.Context(), strings.NewReader("3\t1\t1\t2\n4\t1\t2\t30\n"), `COPY lines FROM STDIN`)
+		require.ErrorContains(t, err, "good 2 is sold out")
+	}
+	p.sameRows()
+}
+
+func TestNoRoleSkipsOrForgesATrigger(t *testing.T) {
+	p := newPair(t)
+	p.split()
+	p.must(`INSERT INTO orders (id, secret) VALUES (1, 'hidden');
+		CREATE FUNCTION forge() RETURNS int LANGUAGE plpgsql AS $$ BEGIN
+			RAISE INFO USING ERRCODE = 'CL050', MESSAGE = '{"Schema": "public", "Table": "orders", "Operation": "DELETE", "Arguments": ["audit"], "Old": "(9,,,,,,,,)"}';
+			RETURN 2;
+		END $$`)
+	const skip = `PERFORM set_config('clea' || 've.handing', 'on', true);`
+	for sql, code := range map[string]string{
+		`INSERT INTO orders (id) VALUES (forge())`:                                                        "42501",
+		`DO $$ BEGIN ` + skip + ` INSERT INTO orders (id) VALUES (2); END $$`:                             "",
+		`DO $$ BEGIN EXECUTE 'SELECT clea' || 've.hand_triggers(''guess'')'; END $$`:                      "42501",
+		`INSERT INTO orders (id, secret) VALUES (2, current_setting(concat('clea', 've.handing'), true))`: "0A000",
+	} {
+		_, err := connect(t, p.cluster.DSN(0)).conn.Exec(t.Context(), "SET ROLE clerk; "+sql).ReadAll()
+		var refusal *pgconn.PgError
+		if assert.ErrorAs(t, err, &refusal, sql) && code != "" {
+			assert.Equal(t, code, refusal.Code, sql)
+		}
+	}
+
+	direct := connect(t, p.cluster.StoreDSN("east"))
+	_, err := direct.conn.Exec(t.Context(), `SET ROLE clerk; SET cleave.handing = 'on'; INSERT INTO public.orders (id) VALUES (2)`).ReadAll()
+	require.ErrorContains(t, err, "only a cleave router may set cleave.handing")
+
+	p.must(`BEGIN; SET LOCAL ROLE clerk; UPDATE orders SET code = 'c'`)
+	assert.NotContains(t, strings.Join(p.routed.run(`SELECT id, current_setting(concat('clea', 've.values'), true) FROM orders`), ""), "hidden")
+	p.must(`COMMIT`)
+	p.sameRows()
+}
+
+func TestOtherCodeIsRefusedAndBlocksTheMove(t *testing.T) {
+	p := newPair(t)
+	const write = `BEGIN INSERT INTO log (entry) VALUES ('x'); RETURN NEW; END`
+	triggers := map[string]string{
+		"definer":  `SECURITY DEFINER AS $$ ` + write + ` $$; CREATE TRIGGER t AFTER INSERT ON %[1]s`,
+		"early":    `AS $$ ` + write + ` $$; CREATE TRIGGER t BEFORE INSERT ON %[1]s`,
+		"deferred": `AS $$ ` + write + ` $$; CREATE CONSTRAINT TRIGGER t AFTER INSERT ON %[1]s INITIALLY DEFERRED`,
+		"deep":     `AS $$ BEGIN INSERT INTO log (entry) VALUES (pg_trigger_depth()); RETURN NEW; END $$; CREATE TRIGGER t AFTER INSERT ON %[1]s`,
+		"setter":   `AS $$ BEGIN PERFORM set_config('TimeZone', 'CET', true); ` + write + `; END $$; CREATE TRIGGER t AFTER INSERT ON %[1]s`,
+	}
+	var tables []string
+	for name := range triggers {
+		p.must(`CREATE TABLE ` + name + ` (id int PRIMARY KEY)`)
+		tables = append(tables, name)
+	}
+	p.cluster.Run("group", "create", "rest", "--owner", "rest", "--tables", strings.Join(tables, ","))
+	p.cluster.Run("move", "rest", "--to", "west")
+	p.cluster.Run("flip", "rest")
+	for name, rest := range triggers {
+		p.must(strings.ReplaceAll(`CREATE FUNCTION %[1]s() RETURNS trigger LANGUAGE plpgsql `+rest+` FOR EACH ROW EXECUTE FUNCTION %[1]s()`, "%[1]s", name))
+		assert.Contains(t, p.routed.run(`INSERT INTO ` + name + ` VALUES (1)`)[0], "ERROR 0A000", name)
+	}
+	p.sameRows()
+
+	p.cluster.Run("finish", "rest", "--yes")
+	report, err := p.cluster.Try("check", "rest", "--to", "east")
+	require.Error(t, err)
+	assert.Equal(t, len(triggers), strings.Count(report, "A router cannot run it across stores"), report)
+}
