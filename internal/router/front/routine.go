@@ -84,8 +84,10 @@ func (s *session) runWithin(r *state.Request, work func() (string, error)) (tag 
 	if s.Tx.Nesting >= maxNesting {
 		return "", sqlstate.Errorf(sqlstate.TooComplex, "stack depth limit exceeded")
 	}
-	if err := s.Deferral.FillHoles(); err != nil {
-		return "", err
+	if s.Deferral.Any() { // which would lose their places in the output
+		if err := cmp.Or(s.Deferral.FillHoles(), s.Deferral.TurnHolder("its stored code uses several stores")); err != nil {
+			return "", err
+		}
 	}
 	if s.Tx.Nesting == 0 {
 		if !r.Simple {
