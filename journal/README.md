@@ -54,7 +54,8 @@ One entry for each design decision: the problem, the options with their numbers,
 | [cut](cut.md) | How do several stores show one moment? |
 | [joins](joins.md) | How does a statement run whose tables live apart? |
 | [stages](stages.md) | How could one statement write several stores? |
-| [still-refused](still-refused.md) | Why do `SERIALIZABLE` and stored code stay within one store? |
+| [routines](routines.md) | How does a trigger or function use several stores? |
+| [still-refused](still-refused.md) | Why does `SERIALIZABLE` stay within one store? |
 | [keywords](keywords.md) | How does one parser read the SQL of four versions of PostgreSQL? |
 | [narrowing](narrowing.md) | How does a join fetch no more rows than PostgreSQL would read? |
 | [looks](looks.md) | When can a read do without the barrier or a cut? |

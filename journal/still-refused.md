@@ -1,6 +1,6 @@
-# Why do `SERIALIZABLE` and stored code stay within one store?
+# Why does `SERIALIZABLE` stay within one store?
 
-Both get `0A000` across stores, and `cleave check` blocks the move beforehand. Neither design below is built.
+It gets `0A000` across stores, and `cleave check` blocks the move beforehand. So did all stored code, until [routers learnt to run some](routines.md). No design below is built.
 
 ## `SERIALIZABLE`
 
@@ -31,7 +31,7 @@ The model takes PostgreSQL's rule as given. It leaves out `DEFERRABLE`, whose wa
 | --- | --- |
 | `postgres_fdw` | It forbids `PREPARE TRANSACTION`, even after a read. |
 | An interpreter of PL/pgSQL in the router | It would imitate PostgreSQL, which is where most wrong answers have come from. |
-| The store hands each remote statement back to the router, by `dblink`, and goes on with the function | The one to build. |
+| The store hands each remote statement back to the router, by `dblink`, and goes on with the function | It seemed the one to build. |
 
 A copy of the function would have each statement on another store's tables replaced by such a call, with its variables as parameters and its result types found as for [a stage](stages.md). The router
 would run it in the same transaction, and send back rows, a count or an error. Four things stand in the way:
