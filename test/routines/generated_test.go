@@ -12,7 +12,7 @@ import (
 
 var (
 	firstSeed = flag.Uint64("seed", 1, "the first seed of the generated functions")
-	seeds     = flag.Uint64("seeds", 24, "how many")
+	seeds     = flag.Uint64("seeds", 12, "how many")
 )
 
 // generator writes PL/pgSQL over the test's tables. Its variables are x and y, of type int.

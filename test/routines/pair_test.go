@@ -111,19 +111,17 @@ func (p *pair) must(sql string) {
 	}
 }
 
-func (p *pair) same(sql string) bool {
-	return assert.Equal(p.t, p.plain.run(sql), p.routed.run(sql), sql)
+func (p *pair) same(sql string) {
+	assert.Equal(p.t, p.plain.run(sql), p.routed.run(sql), sql)
 }
 
 // sameRows compares all tables, and then puts them back as they were.
-func (p *pair) sameRows() bool {
-	same := true
+func (p *pair) sameRows() {
 	for _, sql := range []string{
 		`SELECT entry FROM log ORDER BY n`, `SELECT to_jsonb(o) - 'at' FROM orders o ORDER BY id`, `SELECT * FROM lines ORDER BY id`,
 		`SELECT * FROM stock ORDER BY good`, `SELECT order_id, good, quantity FROM holds ORDER BY n`,
 	} {
-		same = p.same(sql) && same
+		p.same(sql)
 	}
 	p.must(`DELETE FROM holds; DELETE FROM lines; DELETE FROM orders; DELETE FROM log; UPDATE stock SET free = 10`)
-	return same
 }

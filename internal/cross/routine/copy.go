@@ -7,6 +7,7 @@
 package routine
 
 import (
+	"errors"
 	"fmt"
 	"regexp"
 	"slices"
@@ -43,13 +44,6 @@ type block struct {
 	protected bool // it has an EXCEPTION clause
 }
 
-// An Obstacle says why some code cannot span stores.
-type Obstacle string
-
-func (o Obstacle) Error() string { return string(o) }
-
-func obstacle(format string, args ...any) Obstacle { return Obstacle(fmt.Sprintf(format, args...)) }
-
 type copyKey struct {
 	function *catalog.Function
 	trigger  analyze.Trigger
@@ -61,14 +55,14 @@ type copied struct {
 	err error
 }
 
-// copyOf returns a function's copy, or an Obstacle.
+// copyOf returns a function's copy, or says why it cannot span stores.
 func copyOf(c *analyze.Cache, f *catalog.Function, trigger analyze.Trigger, path []string) (*Copy, error) {
 	key := copyKey{f, trigger, strings.Join(path, "\x00")}
 	known, ok := c.Copies.Load(key)
 	if !ok {
 		made := copied{Copy: &Copy{function: f, trigger: trigger}}
 		if made.err = made.make(c, path); made.err != nil {
-			made.err = obstacle("function %s.%s %s", f.Schema, f.Name, made.err)
+			made.err = fmt.Errorf("function %s.%s %w", f.Schema, f.Name, made.err)
 		}
 		known, _ = c.Copies.LoadOrStore(key, made)
 	}
@@ -78,16 +72,16 @@ func copyOf(c *analyze.Cache, f *catalog.Function, trigger analyze.Trigger, path
 func (c *Copy) make(cache *analyze.Cache, path []string) error {
 	switch f := c.function; {
 	case f.Language != "plpgsql":
-		return Obstacle("is not in PL/pgSQL")
+		return errors.New("is not in PL/pgSQL")
 	case f.Definer != "" || f.Sets != nil || f.Path != nil:
-		return Obstacle("has SECURITY DEFINER or a SET clause")
+		return errors.New("has SECURITY DEFINER or a SET clause")
 	case !f.Volatile || f.ReturnsSet || f.Variadic:
-		return Obstacle("is STABLE or VARIADIC, or returns a set")
+		return errors.New("is STABLE or VARIADIC, or returns a set")
 	case f.Drifted:
-		return Obstacle("differs between stores")
+		return errors.New("differs between stores")
 	}
 	if c.assignsTimes = cache.AssignsTimes(c.function); c.assignsTimes && timeWord.MatchString(c.function.Source) {
-		return Obstacle("may assign 'now' or its like to a variable. Write now()")
+		return errors.New("may assign 'now' or its like to a variable. Write now()")
 	}
 	w := &writer{Copy: c, cache: cache, path: path, scope: map[string]variable{"found": {}}}
 	declarations, err := w.declareInputs()
@@ -154,7 +148,7 @@ func (w *writer) declareInputs() (string, error) {
 	}
 	for _, c := range slices.Concat(w.inputs, w.outputs) {
 		if inexact.MatchString(c.sqlType) || w.hasOut && strings.HasPrefix(c.name, "cleave_arg_") && slices.Contains(w.outputs, c) {
-			return "", obstacle("takes or returns a value of type %s, or has an OUT parameter with no name", c.sqlType)
+			return "", fmt.Errorf("takes or returns a value of type %s, or has an OUT parameter with no name", c.sqlType)
 		}
 	}
 	return out.String(), nil
@@ -163,7 +157,7 @@ func (w *writer) declareInputs() (string, error) {
 func signature(f *catalog.Function) (parameters []*pg.FunctionParameter, result *pg.TypeName, _ error) {
 	trees, err := analyze.Parse("CREATE FUNCTION f(" + f.Arguments + ") RETURNS " + f.Result + " AS ''")
 	if err != nil {
-		return nil, nil, Obstacle("has a signature that cannot be read")
+		return nil, nil, errors.New("has a signature that cannot be read")
 	}
 	return analyze.Find[*pg.FunctionParameter](trees[0]), trees[0].Stmt.GetCreateFunctionStmt().ReturnType, nil
 }
@@ -187,11 +181,11 @@ var inexact = regexp.MustCompile(`(^|[."])(xml|tsquery|seg|record|refcursor|unkn
 // timeWord matches a value, a field or a constant that a time type would read by the clock.
 var timeWord = regexp.MustCompile(`(?i)(^|[({,'"])\s*(now|(today|tomorrow|yesterday)[\s\d:.+-]*)\s*($|[)},'"])`)
 
-// carries returns an Obstacle if a table's values would change on their way through a variable.
+// carries fails if a table's values would change on their way through a variable.
 func carries(table *catalog.Relation) error {
 	for _, c := range table.Columns {
 		if c.Collation != "" || inexact.MatchString(c.Type) || c.Base != nil && (c.Base.Collation != "" || inexact.MatchString(c.Base.Type)) {
-			return obstacle("uses %s, whose column %s has a collation, or a type whose text may read back as another value", table, c.Quoted)
+			return fmt.Errorf("uses %s, whose column %s has a collation, or a type whose text may read back as another value", table, c.Quoted)
 		}
 	}
 	return nil
@@ -225,12 +219,12 @@ func (w *writer) screen() error {
 		case t.Text == "found" || t.Text == "row_count":
 			w.countsMatter = true
 		case t.Text == "tg_relid" && !strings.HasPrefix(w.joined(i+1, 6), "::regclass::text"):
-			return Obstacle("uses TG_RELID other than as TG_RELID::regclass::text")
+			return errors.New("uses TG_RELID other than as TG_RELID::regclass::text")
 		case checked && w.cache.Catalog().Lookup(w.path, "", t.Text) == nil:
-			return obstacle("uses type %s, whose checks read the time or call a function", t.Text)
+			return fmt.Errorf("uses type %s, whose checks read the time or call a function", t.Text)
 		case slices.Contains([]string{"collate", "pg_context", "pg_exception_context", "pg_routine_oid", "assert_failure", "query_canceled"}, t.Text),
 			strings.HasPrefix(t.Text, "cleave_") && !strings.HasPrefix(t.Text, "cleave_arg_"):
-			return obstacle("uses %s", strings.ToUpper(t.Text))
+			return fmt.Errorf("uses %s", strings.ToUpper(t.Text))
 		}
 	}
 	return nil

@@ -2,6 +2,7 @@ package routine
 
 import (
 	"cmp"
+	"errors"
 	"fmt"
 	"slices"
 	"strings"
@@ -48,7 +49,7 @@ func overloads(c *catalog.Catalog, n *pg.FuncCall, path []string) []*catalog.Fun
 	return c.Functions(path, schema, name)
 }
 
-// Invoked returns a statement's Invocation, or an Obstacle.
+// Invoked returns a statement's Invocation, or says why it cannot span stores.
 func Invoked(c *analyze.Cache, st analyze.Statement) (*Invocation, error) {
 	tree, err := st.Tree()
 	if err != nil {
@@ -60,13 +61,13 @@ func Invoked(c *analyze.Cache, st analyze.Statement) (*Invocation, error) {
 	for _, overload := range overloads(c.Catalog(), n, st.Path) {
 		if targets, fits := argumentsFor(overload, n.Args); fits || overload.Builtin || overload.Variadic {
 			if f != nil {
-				return nil, obstacle("function %s has overloads that take as many arguments", f.Name)
+				return nil, fmt.Errorf("function %s has overloads that take as many arguments", f.Name)
 			}
 			f, arguments.TargetList = overload, targets
 		}
 	}
 	if f == nil {
-		return nil, Obstacle("no function takes those arguments")
+		return nil, errors.New("no function takes those arguments")
 	}
 	in := &Invocation{name: name, from: from}
 	if in.copied, err = copyOf(c, f, analyze.Trigger{}, st.Path); err != nil {
@@ -80,7 +81,7 @@ func Invoked(c *analyze.Cache, st analyze.Statement) (*Invocation, error) {
 		return nil, err
 	}
 	if p := found[0].Plan; len(p.Reads)+len(p.Writes) > 0 || p.Opaque || p.Unknown || p.Private || analyze.Find[*pg.CollateClause](tree) != nil {
-		return nil, obstacle("an argument of function %s uses a table or COLLATE", f.Name)
+		return nil, fmt.Errorf("an argument of function %s uses a table or COLLATE", f.Name)
 	}
 	in.check = st.SQL + "\n"
 	if tree.GetSelectStmt().LimitCount != nil {

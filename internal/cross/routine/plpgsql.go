@@ -18,7 +18,7 @@ type writer struct {
 	source string
 	tokens []analyze.Token
 	at     int
-	err    error // the first Obstacle, after which no token is left
+	err    error // the first obstacle, after which no token is left
 
 	scope  map[string]variable
 	block  *block
@@ -35,7 +35,7 @@ type variable struct {
 
 func (w *writer) fail(format string, args ...any) {
 	if w.err == nil {
-		w.err = obstacle(format, args...)
+		w.err = fmt.Errorf(format, args...)
 	}
 	w.at = len(w.tokens)
 }
@@ -317,17 +317,17 @@ func (w *writer) cases() string {
 	if value != "" {
 		value = w.expression(value)
 	}
-	text := w.flush() + "CASE " + value
+	parts := []string{w.flush(), "CASE", value}
 	for w.take("when") {
-		text += " WHEN " + w.local(w.until("then")) + " THEN "
+		parts = append(parts, "WHEN", w.local(w.until("then")), "THEN")
 		w.expect("then")
-		text += w.statements()
+		parts = append(parts, w.statements())
 	}
 	if w.take("else") {
-		text += " ELSE " + w.statements()
+		parts = append(parts, "ELSE", w.statements())
 	}
 	w.expect("end", "case", ";")
-	return text + " END CASE;"
+	return strings.Join(parts, " ") + " END CASE;"
 }
 
 func (w *writer) jump() string {
@@ -371,18 +371,18 @@ func (w *writer) result(value string) string {
 }
 
 func (w *writer) raise() string {
-	text := w.until(";", ",", "using")
+	parts := []string{w.until(";", ",", "using")}
 	for w.take(",") {
-		text += ", " + w.expression(w.until(";", ",", "using"))
+		parts = append(parts, ",", w.expression(w.until(";", ",", "using")))
 	}
-	for separator := " USING "; w.take("using") || w.take(","); separator = ", " {
-		text += separator + w.name() + " = "
+	for separator := "USING"; w.take("using") || w.take(","); separator = "," {
+		parts = append(parts, separator, w.name(), "=")
 		w.take(":")
 		w.expect("=")
-		text += w.expression(w.until(";", ","))
+		parts = append(parts, w.expression(w.until(";", ",")))
 	}
 	w.expect(";")
-	return w.flush() + text + ";"
+	return w.flush() + strings.Join(parts, " ") + ";"
 }
 
 // diagnostics is given what ROW_COUNT is. Any expression that needs a plan would have changed that.

@@ -2,6 +2,8 @@ package routine
 
 import (
 	"encoding/json"
+	"errors"
+	"fmt"
 	"slices"
 	"strconv"
 	"strings"
@@ -17,7 +19,7 @@ import (
 // A statement's AFTER triggers all fire at its end. So a router can run them once the statement has returned, if nothing else happens at
 // that end which they could tell from its having happened already. Their stand-ins say what has fired; see 58_handed_triggers.sql.
 
-// Handed returns a statement with the plan that leaves its AFTER triggers to the router, or else an Obstacle.
+// Handed returns a statement with the plan that leaves its AFTER triggers to the router, or says why it cannot have that.
 func Handed(c *analyze.Cache, st analyze.Statement) (analyze.Statement, error) {
 	found, err := c.Handing().Get(st.SQL, st.Path)
 	if err != nil {
@@ -27,7 +29,7 @@ func Handed(c *analyze.Cache, st analyze.Statement) (analyze.Statement, error) {
 	return st, Judge(c, st.Plan)
 }
 
-// Judge returns the Obstacle for such a plan, if there is one.
+// Judge says why a statement cannot run by such a plan, if it cannot.
 func Judge(c *analyze.Cache, p *analyze.Plan) error {
 	known, ok := p.RoutineMemo.Load().(*memo)
 	if !ok {
@@ -40,36 +42,69 @@ func Judge(c *analyze.Cache, p *analyze.Plan) error {
 func judge(c *analyze.Cache, p *analyze.Plan) error {
 	switch {
 	case len(p.AfterTriggers) > 0:
-		return obstacle("trigger %s on %s is fired by a function, a rule, a cascade or TRUNCATE", p.AfterTriggers[0].Name, p.AfterTriggers[0].Table)
+		return fmt.Errorf("trigger %s on %s is fired by a function, a rule, a cascade or TRUNCATE", p.AfterTriggers[0].Name, p.AfterTriggers[0].Table)
 	case p.Kind < analyze.Select || p.Kind > analyze.CopyIn:
-		return Obstacle("the statement is no plain write")
+		return errors.New("the statement is no plain write")
 	case p.Opaque || p.SessionState || p.Unknown || p.State.ComputesRead || len(p.Drifted) > 0:
-		return Obstacle("the statement or a BEFORE trigger has dynamic SQL, a temporary table or a change of settings")
+		return errors.New("the statement or a BEFORE trigger has dynamic SQL, a temporary table or a change of settings")
 	}
 	cascades := cascadesOf(p.Changes)
 	for _, change := range cascades {
 		if slices.ContainsFunc(change.Table.Triggers, func(t *catalog.Trigger) bool { return !t.Before && t.Events&eventOf(change) != 0 }) {
-			return obstacle("a cascade fires an AFTER trigger of %s", change.Table)
+			return fmt.Errorf("a cascade fires an AFTER trigger of %s", change.Table)
 		}
 	}
 	for _, t := range p.Handed {
 		switch table := t.Table; {
 		case table.Kind != catalog.Table || table.Root != table || table.HasRules:
-			return obstacle("%s is partitioned or a view, or has rules", table)
+			return fmt.Errorf("%s is partitioned or a view, or has rules", table)
 		case slices.ContainsFunc(table.Triggers, func(other *catalog.Trigger) bool { return other.Deferrable }):
-			return obstacle("%s has a deferrable trigger", table)
+			return fmt.Errorf("%s has a deferrable trigger", table)
 		case t.Row && t.Transitions:
-			return obstacle("trigger %s is for each row, and has a transition table", t.Name)
+			return fmt.Errorf("trigger %s is for each row, and has a transition table", t.Name)
 		}
 		if _, err := copyOf(c, t.Function, t, p.Path); err != nil {
 			return err
 		}
+		if key := mayMend(c.Routine(t.Function, p.Path), p); key != "" {
+			return fmt.Errorf("trigger %s may mend a violation of %s before PostgreSQL would look for that", t.Name, key)
+		}
 		reach := reachOf(c, t, p.Path)
 		if i := slices.IndexFunc(cascades, func(change analyze.Change) bool { return slices.Contains(reach, change.Table.Root) }); i >= 0 {
-			return obstacle("trigger %s uses %s, which a cascade changes", t.Name, cascades[i].Table)
+			return fmt.Errorf("trigger %s uses %s, which a cascade changes", t.Name, cascades[i].Table)
 		}
 	}
 	return nil
+}
+
+// mayMend returns a constraint that is checked among a statement's triggers, and whose violation one of those could take away.
+func mayMend(trigger, statement *analyze.Plan) string {
+	for _, key := range statement.Keys {
+		parent, child := key.Parent.Root, key.Child.Root
+		removes := changes(statement, parent, key.ParentColumns)
+		adds := statement.MayInsert(child) || changes(statement, child, key.ChildColumns)
+		if (removes || adds) &&
+			(changes(trigger, child, key.ChildColumns) || trigger.MayInsert(parent) || changes(trigger, parent, key.ParentColumns)) {
+			return key.Name
+		}
+	}
+	for _, table := range statement.Writes {
+		for _, key := range table.UniqueKeys {
+			if key.Deferrable && slices.Contains(trigger.Writes, table) {
+				return key.Name
+			}
+		}
+	}
+	return ""
+}
+
+// changes says whether a plan deletes from a table, or sets one of some columns.
+func changes(p *analyze.Plan, table *catalog.Relation, columns []*catalog.Column) bool {
+	return slices.ContainsFunc(slices.Concat(p.Changes, p.Actions), func(change analyze.Change) bool {
+		return change.Table.Root == table && (change.Deleted || slices.ContainsFunc(columns, func(c *catalog.Column) bool {
+			return c.Generated || slices.ContainsFunc(change.Columns, func(set *catalog.Column) bool { return set.Name == c.Name })
+		}))
+	})
 }
 
 func eventOf(change analyze.Change) catalog.Event {

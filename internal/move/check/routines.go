@@ -27,7 +27,7 @@ func (m *move) survey() *routine.Survey {
 // triggerObstacle tries each kind of write that fires a trigger.
 func (s *schema) triggerObstacle(survey *routine.Survey, table *catalog.Relation, t *catalog.Trigger) error {
 	if t.Before || t.Instead || t.Deferrable || t.Events&catalog.Truncate != 0 {
-		return routine.Obstacle("it is no AFTER trigger, or is deferrable or for TRUNCATE")
+		return errors.New("it is no AFTER trigger, or is deferrable or for TRUNCATE")
 	}
 	var sets []string
 	for _, c := range table.Columns {
@@ -45,7 +45,7 @@ func (s *schema) triggerObstacle(survey *routine.Survey, table *catalog.Relation
 			continue
 		}
 		if slices.ContainsFunc(table.ForeignKeys, func(key *catalog.ForeignKey) bool { return cascadeEvents(key)&write.event != 0 }) {
-			return routine.Obstacle("a foreign key's action fires it")
+			return errors.New("a foreign key's action fires it")
 		}
 		found, err := s.analyzer.Get(write.sql, s.path)
 		if err != nil {
@@ -54,7 +54,7 @@ func (s *schema) triggerObstacle(survey *routine.Survey, table *catalog.Relation
 		if spans, err := survey.Statement(found[0]); err != nil {
 			return err
 		} else if !spans {
-			return routine.Obstacle("it needs the first store, or its condition uses another")
+			return errors.New("it needs the first store, or its condition uses another")
 		}
 	}
 	return nil

@@ -64,11 +64,11 @@ func (s *session) dispatchTied(r *state.Request) (string, error) {
 func (s *session) routineFor(r *state.Request, function bool) (work func() (string, error), obstacle error) {
 	switch {
 	case s.Tx.ChangedSchema:
-		return nil, routine.Obstacle("the transaction has changed the schema")
+		return nil, errors.New("the transaction has changed the schema")
 	case s.Env.Encoding != "UTF8" || !strings.HasPrefix(s.Env.Reported["DateStyle"], "ISO"):
-		return nil, routine.Obstacle("that takes client_encoding UTF8 and DateStyle ISO")
+		return nil, errors.New("that takes client_encoding UTF8 and DateStyle ISO")
 	case !state.ParamsFit(r):
-		return nil, routine.Obstacle("the statement lacks parameters")
+		return nil, errors.New("the statement lacks parameters")
 	}
 	analyzer := s.Tx.View.Analyzer
 	if function {

@@ -1,6 +1,10 @@
 package analyze
 
-import "cleave/internal/sql/catalog"
+import (
+	"slices"
+
+	"cleave/internal/sql/catalog"
+)
 
 // Handing returns a cache whose plans leave out the AFTER triggers that a statement itself fires, and list them in Handed.
 func (c *Cache) Handing() *Cache { return c.handing() }
@@ -14,6 +18,9 @@ func (c *Cache) newHanding() *Cache {
 func (a *analysis) hands(s scope, t *catalog.Trigger) bool {
 	return a.cache.hands && s.own && !s.acting && !s.stored && !t.Before && !t.Instead && !t.Deferrable && t.Events&catalog.Truncate == 0
 }
+
+// MayInsert says whether the statement may add rows to one of its Writes.
+func (p *Plan) MayInsert(table *catalog.Relation) bool { return slices.Contains(p.inserts, table) }
 
 // AssignsTimes says whether a function may assign a text, which could be 'now', to a variable that holds a time.
 func (c *Cache) AssignsTimes(f *catalog.Function) bool { return c.mayAssignText(f, c.body(f)) }

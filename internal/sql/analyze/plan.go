@@ -151,7 +151,8 @@ type Plan struct {
 	Path    []string // the search_path that names were resolved by
 	Version int64    // of the catalog
 
-	values []int // which of the statement's literals a parameter can replace
+	inserts []*catalog.Relation
+	values  []int // which of the statement's literals a parameter can replace
 }
 
 // Flag is a memo that starts as false. Unlike an atomic.Bool, it can be copied with its plan.

@@ -133,6 +133,7 @@ func (a *analysis) write(s scope, r *catalog.Relation, events catalog.Event, col
 	}
 	a.policies(s, r)
 	if events&catalog.Insert != 0 {
+		add(&a.plan.inserts, r.Root)
 		a.defaults(s, r, columns)
 	}
 	if r.Kind == catalog.View {
