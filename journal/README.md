@@ -96,6 +96,7 @@ One entry for each design decision: the problem, the options with their numbers,
 | [blind-deferral](blind-deferral.md) | Why is a write deferred only while its transaction reads nothing? |
 | [branches](branches.md) | How does an update stay deferred across real inserts, reads and savepoints? |
 | [habits](habits.md) | How is a checkout batched whose inserts have triggers, policies and functions? |
+| [policies](policies.md) | How is an insert under row security batched, with no look behind its policies? |
 | [merged-feeds](merged-feeds.md) | How is a published table batched? |
 | [bounds](bounds.md) | How is an id shown with no replicated write, and never given twice? |
 | [tickets](tickets.md) | Does the queue of hot rows keep an update a mutex? |

@@ -1,6 +1,7 @@
 package batch
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"errors"
@@ -21,10 +22,10 @@ import (
 // An update whose triggers must fire cannot be folded with others. Each of its steps is a statement of its own, in the members'
 // order, under its client's time and the settings that the triggers read. The connection has the client's role and other settings.
 
-// firedTables returns the tables whose triggers a commit fires. Only those who agree on them share a batch.
+// firedTables returns the tables whose triggers or policies a commit meets. Only those who agree on them, and on their origin, share a batch.
 func (c *call) firedTables() (tables []string) {
 	for _, spec := range c.specs {
-		if spec.Firing() != nil {
+		if spec.Firing() != nil || spec.RowSecurity {
 			tables = append(tables, spec.Name())
 		}
 	}
@@ -56,7 +57,7 @@ func (sh *share) openLogs() {
 
 // fireSteps adds the steps. They follow the share's copies and folds, whose triggers must not fire.
 func (sh *share) fireSteps() {
-	var given map[string]string
+	fires := false
 	for _, m := range sh.members {
 		for i := range m.Deferred.Steps {
 			step := foldStep{&m.Deferred.Steps[i], m}
@@ -64,15 +65,19 @@ func (sh *share) fireSteps() {
 			if spec.Store != sh.at.Name || spec.Firing() == nil {
 				continue
 			}
-			if given == nil {
-				given = map[string]string{}
+			if !fires {
+				fires = true
 				sh.add(wire.Text(`SELECT cleave.let_triggers_fire($1)`, sh.Token()), nil)
 			}
-			sh.actAs(m, spec.Firing(), step.Inputs, given)
+			for name, input := range spec.Firing().Settings {
+				if q, differs := sh.setting(name, step.Inputs[input]); differs {
+					sh.addFiring(m, spec.Firing(), q, nil)
+				}
+			}
 			sh.addFiring(m, spec.Firing(), step.query(spec), func(r wire.Result) { sh.takeStep(step, r) })
 		}
 	}
-	if given != nil {
+	if fires {
 		sh.add(wire.Query{SQL: "SET LOCAL search_path = " + batchSettings["search_path"]}, nil)
 	}
 }
@@ -88,17 +93,16 @@ func (sh *share) addFiring(m *member, f *shape.Firing, q wire.Query, take func(w
 // requireUnset fails on a connection that has kept a default which the client's session never had.
 const requireUnset = `SELECT cleave.fail('22023', 'a setting has an old default', '') WHERE pg_catalog.current_setting($1, true) OPERATOR(pg_catalog.<>) ''`
 
-// actAs gives the transaction a step's settings, unless it has them already.
-func (sh *share) actAs(m *member, f *shape.Firing, inputs [][]byte, given map[string]string) {
-	for name, input := range f.Settings {
-		if was, known := given[name]; inputs[input] != nil && (!known || was != string(inputs[input])) {
-			given[name] = string(inputs[input])
-			sh.add(wire.Text(`SELECT pg_catalog.set_config($1, $2, true)`, name, given[name]), nil)
-		} else if !known {
-			given[name] = "\x00"
-			sh.addFiring(m, f, wire.Text(requireUnset, name), nil)
-		}
+// setting returns the query that gives the transaction a client's value, unless it has that already. Nil is that of one who has not defined it.
+func (sh *share) setting(name string, value []byte) (q wire.Query, differs bool) {
+	was, known := sh.given[name]
+	if known && (was == nil) == (value == nil) && bytes.Equal(was, value) {
+		return q, false
 	}
+	if sh.given[name] = value; value == nil && !known {
+		return wire.Text(requireUnset, name), true
+	}
+	return wire.Text(`SELECT pg_catalog.set_config($1, $2, true)`, name, string(value)), true
 }
 
 func (step foldStep) query(spec *shape.Spec) wire.Query {

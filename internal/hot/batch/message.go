@@ -114,6 +114,8 @@ type Insert struct {
 	Values  [][]byte
 	Hidden  []Hidden
 	Parents []Parent
+
+	Settings [][]byte // the values of its Spec's
 }
 
 // Hidden is a value that the batch draws.

@@ -294,7 +294,7 @@ func (r *run) shareOf(name string) (*share, error) {
 	if err != nil {
 		return nil, err
 	}
-	r.shares = append(r.shares, &share{run: r, at: at})
+	r.shares = append(r.shares, &share{run: r, at: at, given: map[string][]byte{}})
 	return r.shares[len(r.shares)-1], nil
 }
 

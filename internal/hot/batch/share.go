@@ -46,7 +46,8 @@ type share struct {
 	xid        uint32
 	seizedFrom uint32 // the last locker of the row that a careful batch has waited for
 	lockFailed bool
-	failedNote string // of a table whose trigger has failed
+	failedNote string            // of a table whose trigger has failed
+	given      map[string][]byte // the clients' settings that its transaction has
 	folds      []*fold
 	wrote      []string
 	err        error // why it could not be prepared
@@ -174,7 +175,7 @@ var copyLine = regexp.MustCompile(`^COPY .*?, line (\d+)`)
 // their order matters only to a feed.
 func (sh *share) copyRows() {
 	if !sh.updatesPublished() {
-		sh.writePublished()
+		sh.writeInOrder()
 	}
 	type load struct {
 		data   wire.CopyData
@@ -184,7 +185,7 @@ func (sh *share) copyRows() {
 	for _, m := range sh.members {
 		for _, row := range m.Deferred.Inserts {
 			spec := m.specs[row.Spec]
-			if spec.Store != sh.at.Name || spec.Published {
+			if spec.Store != sh.at.Name || goesByItself(spec) {
 				continue
 			}
 			if bySpec[spec] == nil {
@@ -306,7 +307,7 @@ func (sh *share) updateRows() {
 		})
 	}
 	if sh.updatesPublished() {
-		sh.writePublished()
+		sh.writeInOrder()
 	}
 	sh.fireSteps()
 	sh.add(checkBatch, nil)

@@ -39,7 +39,7 @@ type cell struct {
 func (s *Statement) Derivation(in *Insertion, paramOIDs []uint32) *Derivation {
 	t, w := in.Table, newWriter(s, in.Table, paramOIDs)
 	stamped, _ := w.findStamps(catalog.Insert, nil)
-	if slices.Contains(in.returned, -1) || in.Skips || !in.Timed || stamped != nil || in.Cached != nil ||
+	if slices.Contains(in.returned, -1) || in.Skips || !in.Timed || stamped != nil || in.Cached != nil || t.RowSecurity ||
 		slices.ContainsFunc(t.Columns, func(c *Column) bool { return c.Generated }) ||
 		slices.ContainsFunc(in.Slots, func(slot Slot) bool { return !slot.Hidden && !slot.shown }) {
 		return nil

@@ -182,7 +182,7 @@ func (ts *triggers) insert(in *pg.InsertStmt) {
 	if !slices.Contains(ts.Logs, log) {
 		ts.Logs = append(ts.Logs, log)
 	}
-	ts.block(log.Obstacle != "" || len(log.Checks) > 0 ||
+	ts.block(log.Obstacle != "" || log.RowSecurity || len(log.Checks) > 0 ||
 		slices.ContainsFunc(rel.Triggers, func(t *catalog.Trigger) bool { return t.Events&catalog.Insert != 0 }), errLog)
 	lists := in.GetSelectStmt().GetSelectStmt().GetValuesLists()
 	if lists == nil {

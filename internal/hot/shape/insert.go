@@ -81,6 +81,7 @@ type Row struct {
 	Contested bool // a row that the rehearsal cannot see has one of its keys
 	Claims    []Claim
 	Parents   []Parent
+	Settings  [][]byte // the values of the Spec's
 	Returning [][]byte
 
 	nextUsed [][]byte // for each of the spaced columns, the next higher value that a stored row has
@@ -140,7 +141,8 @@ func (s *Statement) RehearseInsert(t *Table, paramOIDs []uint32, store Source) (
 	}
 	uniques, parents := w.uniqueProbes(r, random), w.parentProbes(r, store.Has)
 	returning := w.returning(aliasOf(in.GetRelation()))
-	dependent, shown := derived+w.indexed()+strings.Join(parents, "")+w.checks(func(int) bool { return false }), strings.Join(returning, "")
+	policies, settings := w.policies(r.Spec)
+	dependent, shown := derived+policies+w.indexed()+strings.Join(parents, "")+w.checks(func(int) bool { return false }), strings.Join(returning, "")
 	for i := range r.Slots {
 		slot := &r.Slots[i]
 		slot.Hidden = slot.Column >= 0 && random[slot.Column] && !strings.Contains(dependent, ColumnName(t.Columns[slot.Column].Number)) &&
@@ -157,6 +159,9 @@ func (s *Statement) RehearseInsert(t *Table, paramOIDs []uint32, store Source) (
 		return !slices.ContainsFunc(r.Slots, func(slot Slot) bool { return slot.Column == column && slot.Hidden })
 	})
 	fits := append([]string{mayWrite, t.opens("INSERT"), w.indexable(t.image())}, w.unusedIDs(r)...)
+	if t.RowSecurity {
+		fits = append(fits, policies)
+	}
 	if s.Returns || in.GetOnConflictClause() != nil {
 		fits = append(fits, may("SELECT", t.Table))
 	}
@@ -165,7 +170,7 @@ func (s *Statement) RehearseInsert(t *Table, paramOIDs []uint32, store Source) (
 			fits = append(fits, mayDraw(slot.Sequence))
 		}
 	}
-	list := slices.Concat(w.values(), []string{strings.Join(slices.Compact(fits), " AND "), passes}, uniques, parents, w.spaces(r), returning)
+	list := slices.Concat(w.values(), []string{strings.Join(slices.Compact(fits), " AND "), passes}, uniques, parents, w.spaces(r), settings, returning)
 	r.Returns, w.query.SQL = len(returning), fmt.Sprintf("SELECT %s FROM %s", strings.Join(list, ", "), source)
 	for _, item := range returning {
 		r.returned = append(r.returned, slices.Index(t.image(), strings.Trim(item, "()")))
@@ -331,6 +336,10 @@ func (w *writer) uniqueProbes(r *Insertion, fresh []bool) (list []string) {
 // hasKey returns the expression for whether a row has a key. It is null if only the index has that, as while its row is not committed.
 // PostgreSQL's count of the entries that it has read shows those. A first look marks the dead ones, which a second then skips.
 func (w *writer) hasKey(u Unique, condition string) string {
+	if w.table.RowSecurity {
+		w.block(u.NullsEqual, errPolicy)
+		return fmt.Sprintf("CASE WHEN %s THEN false END", w.table.lacks(u, condition))
+	}
 	exists := fmt.Sprintf("EXISTS (SELECT FROM %s WHERE %s OFFSET 0)", w.table.Table, condition)
 	if u.NullsEqual { // whose search may read other keys' entries
 		return exists
@@ -352,9 +361,11 @@ func (w *writer) unusedIDs(r *Insertion) (terms []string) {
 			continue
 		}
 		c, unused := w.table.Columns[slot.Column], "true"
-		if w.table.isID(c) {
-			unused = fmt.Sprintf("(SELECT %[1]s FROM %[2]s WHERE %[1]s BETWEEN cleave_first AND coalesce(%[3]s, cleave_first + %[4]d) ORDER BY 1 LIMIT 1) IS NULL",
-				c.Quoted, w.table.Table, ColumnName(c.Number), idWindow)
+		taken := fmt.Sprintf("%s BETWEEN cleave_first AND coalesce(%s, cleave_first + %d) ORDER BY %[1]s", c.Quoted, ColumnName(c.Number), idWindow)
+		if at := w.table.indexOfIDs(c); at >= 0 && w.table.RowSecurity {
+			unused = w.table.lacks(w.table.Uniques[at], taken)
+		} else if at >= 0 {
+			unused = fmt.Sprintf("(SELECT %s FROM %s WHERE %s LIMIT 1) IS NULL", c.Quoted, w.table.Table, taken)
 		}
 		highest := int64(math.MaxInt64) >> (64 - 16<<slices.Index(integers, c.BaseOID))
 		term := fmt.Sprintf(`(SELECT (%[1]s IS NOT NULL OR cleave_first < %[2]d) AND %[3]s
@@ -368,15 +379,19 @@ func (w *writer) unusedIDs(r *Insertion) (terms []string) {
 }
 
 // isID says whether a column of whole numbers leads a unique index, which can thus tell that none of a range is in use.
-func (t *Table) isID(c *Column) bool {
-	return slices.Contains(integers, c.BaseOID) &&
-		slices.ContainsFunc(t.Uniques, func(u Unique) bool { return u.Predicate == "" && u.Terms[0] == c.Quoted })
+func (t *Table) isID(c *Column) bool { return t.indexOfIDs(c) >= 0 }
+
+// indexOfIDs returns the place of that among the Uniques, or -1.
+func (t *Table) indexOfIDs(c *Column) int {
+	return slices.IndexFunc(t.Uniques, func(u Unique) bool {
+		return slices.Contains(integers, c.BaseOID) && u.Predicate == "" && u.Terms[0] == c.Quoted
+	})
 }
 
 // spaces returns a Row's nextUsed, if it has been given its ids.
 func (w *writer) spaces(r *Insertion) (list []string) {
 	for i, c := range w.table.Columns {
-		if w.table.isID(c) && slices.ContainsFunc(r.Slots, func(slot Slot) bool { return slot.shown && slot.Column == i }) {
+		if w.table.isID(c) && !w.table.RowSecurity && slices.ContainsFunc(r.Slots, func(slot Slot) bool { return slot.shown && slot.Column == i }) {
 			r.spaced = append(r.spaced, i)
 			list = append(list, fmt.Sprintf("CASE WHEN NOT %[1]s THEN (SELECT %[2]s FROM %[3]s WHERE %[2]s > %[4]s ORDER BY 1 LIMIT 1) END",
 				w.need(Need{Kind: Draws}), c.Quoted, w.table.Table, ColumnName(c.Number)))
@@ -433,7 +448,9 @@ func (r *Insertion) Read(result wire.Result) []Row {
 				row.Parents = append(row.Parents, parent)
 			}
 		}
-		row.nextUsed, row.Returning = fields[:len(r.spaced)], fields[len(r.spaced):]
+		row.nextUsed, fields = fields[:len(r.spaced)], fields[len(r.spaced):]
+		row.Settings, row.Returning = fields[:len(r.Spec.Settings)], fields[len(r.Spec.Settings):]
+		row.Allowed = row.Allowed && (!row.Contested || !r.Table.RowSecurity)
 	}
 	return rows
 }

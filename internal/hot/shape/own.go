@@ -281,7 +281,7 @@ func (r *Reading) Rehearse(tables []*Table, counts []int, paramOIDs []uint32, so
 			return nil
 		}
 		t, count := tables[next], counts[next]
-		if w.block(t.Obstacle != "", t.Obstacle); count == Stored {
+		if w.admit(t, false); count == Stored {
 			next++
 			return n
 		}

@@ -20,6 +20,9 @@ type Spec struct {
 	References []Reference // of an insert
 	Sequences  []string    // that an insert draws from
 	Update     *Change
+
+	RowSecurity bool     // of an insert, which must then have its own role, and cannot be copied
+	Settings    []string // that its policies read
 }
 
 // Target is a table, and the definition that its statements were rehearsed under.

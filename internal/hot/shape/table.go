@@ -44,6 +44,9 @@ type Table struct {
 	Indexes  []Index
 	Triggers []Trigger
 
+	RowSecurity bool // so only an insert can be deferred
+	Policies    []Policy
+
 	// PublishedWrites is as cleave.published_writes returns it.
 	PublishedWrites string
 	// PlainParents are the tables that it refers to and that run none of the application's code.
@@ -154,7 +157,7 @@ func RowKey(rel *catalog.Relation) []*catalog.Column {
 // Keys returns a probe that only names the table's rows. Its query says whether the role may lock any.
 func (t *Table) Keys() (*Probe, error) {
 	w, change := &writer{}, &Change{}
-	w.block(t.Obstacle != "", t.Obstacle)
+	w.admit(t, false)
 	for _, i := range t.indexes(RowKey(t.Relation)) {
 		if w.err == nil {
 			change.Key = append(change.Key, field(t.Columns[i]))

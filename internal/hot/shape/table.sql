@@ -21,7 +21,7 @@ SELECT json_build_object(
     WHEN relispartition OR relkind = 'r' AND EXISTS (SELECT FROM pg_inherits WHERE c.oid IN (inhrelid, inhparent))
         OR EXISTS (SELECT FROM family JOIN pg_class p USING (oid) WHERE p.relpersistence <> 'p' OR p.relkind NOT IN ('r', 'p'))
         THEN 'its table is unlogged, foreign, a partition or inherited'
-    WHEN relrowsecurity OR EXISTS (SELECT FROM pg_rewrite WHERE ev_class = c.oid) THEN 'its table has row security or rules'
+    WHEN relrowsecurity AND relkind = 'p' OR EXISTS (SELECT FROM pg_rewrite WHERE ev_class = c.oid) THEN 'its table has rules, or row security and partitions'
     WHEN cleave.decodes_all() THEN 'its store has a slot that decodes all tables'
     WHEN EXISTS (
         SELECT FROM pg_constraint k WHERE conrelid = ANY (ARRAY(SELECT oid FROM family)) AND (to_jsonb(k) @> '{"conperiod": true}'
@@ -89,6 +89,13 @@ SELECT json_build_object(
     FROM pg_index JOIN pg_class i ON i.oid = indexrelid JOIN pg_am a ON a.oid = i.relam
     WHERE indrelid = c.oid AND (indisready OR indisvalid) AND (num_nonnulls(indexprs, indpred) > 0 OR amname <> 'hash' AND EXISTS (
         SELECT FROM pg_attribute WHERE attrelid = indexrelid AND attlen < 0))) x),
+
+'RowSecurity', relrowsecurity,
+'Policies', (SELECT json_agg(x ORDER BY x.name) FROM (
+    SELECT polname AS name, polpermissive AS permissive, polroles::int8[] AS roles,
+        CASE WHEN polcmd IN ('a', '*') THEN pg_get_expr(coalesce(polwithcheck, polqual), polrelid) END AS admits,
+        CASE WHEN polcmd IN ('r', '*') THEN pg_get_expr(polqual, polrelid) END AS shows
+    FROM pg_policy WHERE polrelid = c.oid AND relrowsecurity) x),
 
 'Unproven', EXISTS (SELECT FROM pg_constraint WHERE conrelid = c.oid AND NOT convalidated),
 

@@ -102,9 +102,15 @@ func newWriter(s *Statement, t *Table, paramOIDs []uint32) *writer {
 	}
 	w.block(strings.Contains(s.SQL, "cleave_"), "it has a name that begins with cleave_")
 	if t != nil {
-		w.block(t.Obstacle != "", t.Obstacle)
+		w.admit(t, s.Kind == Insert)
 	}
 	return w
+}
+
+// admit takes a table that the statement uses. Inserts says that it only adds rows of its own to that.
+func (w *writer) admit(t *Table, inserts bool) {
+	w.block(t.Obstacle != "", t.Obstacle)
+	w.block(t.RowSecurity && !inserts, "its table has row security")
 }
 
 func (w *writer) block(when bool, obstacle Obstacle) {

@@ -37,6 +37,7 @@ type hotUse struct {
 	awaited        bool // its client waits for its rows before it sends the rest of its transaction
 	recalls        bool // it only asks for ids that its session has drawn
 	peeks          []peek
+	policiesRead   []string // the settings that its rehearsal's connection must have, for the sake of row security
 	shows          []string // the sequences whose values its rehearsal draws for the client
 	kept           bool     // those would survive a failover
 	queued         bool     // it has asked the queue for them

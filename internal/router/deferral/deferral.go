@@ -127,6 +127,8 @@ type ownRow struct {
 	hidden  []shape.Slot // whose values are still to be drawn
 	parents []batch.Parent
 	claims  []string // the values that it has of unique keys
+
+	settings [][]byte // as in a shape.Row
 }
 
 // study is what a transaction teaches the habits of its statements.

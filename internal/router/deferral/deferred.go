@@ -241,7 +241,7 @@ func (d *Deferral) commitRequest() (r *batch.Request, stores []*store.Store, spe
 
 func (d *Deferral) batchRow(item *deferred, row *ownRow) batch.Insert {
 	t := item.table
-	insert := batch.Insert{Spec: item.script.spec.Ref, Values: t.Stored(row.values), Parents: row.parents}
+	insert := batch.Insert{Spec: item.script.spec.Ref, Values: t.Stored(row.values), Parents: row.parents, Settings: row.settings}
 	for _, slot := range row.hidden {
 		insert.Hidden = append(insert.Hidden, batch.Hidden{Value: t.StoredIndex(slot.Column), Sequence: slot.Sequence.Qualified, Type: t.Columns[slot.Column].BaseOID})
 	}

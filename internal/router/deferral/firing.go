@@ -100,11 +100,13 @@ func (item *deferred) noteFailure(err error) {
 	}
 }
 
-// firedSettings names the settings that the pending writes carry for their triggers. It is empty only if they fire none.
+// firedSettings names the settings that the pending writes carry for their triggers and policies. It is not empty if they fire any.
 func (d *Deferral) firedSettings() (names []string) {
 	for item := range d.pending {
 		if f := item.firing(); f != nil {
 			names = slices.AppendSeq(names, maps.Keys(f.Settings))
+		} else if !item.isUpdate() {
+			names = append(names, item.script.insertion.Spec.Settings...)
 		}
 	}
 	slices.Sort(names)

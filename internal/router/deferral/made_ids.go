@@ -63,7 +63,7 @@ func (c *caching) queueDiscard(conn *pool.Conn) {
 
 // rehearseInTurn runs a rehearsal that draws after an update. It has a connection to itself, which holds its baton.
 func (d *Deferral) rehearseInTurn(at *store.Store, q wire.Query) (p *rehearsalRun, err error) {
-	settings, err := d.keeper.RehearsalSettings()
+	settings, err := d.keeper.RehearsalSettings(d.use.policiesRead...)
 	if err != nil {
 		return nil, err
 	}

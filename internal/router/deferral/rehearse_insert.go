@@ -44,7 +44,7 @@ func (d *Deferral) rehearseInsert(r *state.Request, at *store.Store) (answer, er
 	}
 	withResults(&q, r, in.Width, in.Returns)
 	d.peekAhead(in)
-	d.use.shows = d.shownSequences(in)
+	d.use.shows, d.use.policiesRead = d.shownSequences(in), in.Spec.Settings
 	for claimed := false; ; claimed = true {
 		rows := d.deriveRows(at, sc, ids)
 		if rows == nil {
@@ -127,7 +127,7 @@ func (d *Deferral) judgeRows(item *deferred, rows []shape.Row, claimed bool) (a 
 		case row.Duplicate:
 			return answer{obstacle: errTaken}, false, nil
 		}
-		own := &ownRow{values: row.Values}
+		own := &ownRow{values: row.Values, settings: row.Settings}
 		item.rows = append(item.rows, own)
 		var children []*catalog.ForeignKey // of parents that nobody else can see
 		for _, parent := range row.Parents {

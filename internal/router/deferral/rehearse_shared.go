@@ -21,9 +21,9 @@ type rehearsalLane = wire.Lane[struct{}, *rehearsalRun]
 const beginRehearsals = `SELECT cleave.begin_rehearsals($1)`
 
 // beginKeyed is for rehearsals that find all their rows by unique keys. PostgreSQL would plan each six times on every connection,
-// and might keep a plan that scans a table which was small then.
+// and might keep a plan that scans a table which was small then, or that searches the index of a policy's column for an id.
 const beginKeyed = beginRehearsals + `, pg_catalog.set_config('plan_cache_mode', 'force_generic_plan', true),
-	pg_catalog.set_config('enable_seqscan', 'off', true), pg_catalog.set_config('jit', 'off', true)`
+	pg_catalog.set_config('enable_seqscan', 'off', true), pg_catalog.set_config('enable_sort', 'off', true), pg_catalog.set_config('jit', 'off', true)`
 
 type laneKey struct {
 	store          *store.Store
@@ -66,7 +66,7 @@ func (d *Deferral) runShared(at *store.Store, queries ...wire.Query) *rehearsalR
 
 func (d *Deferral) runSharedJointly(at *store.Store, joint *shape.Joint, queries ...wire.Query) *rehearsalRun {
 	for start := time.Now(); ; {
-		settings, err := d.keeper.RehearsalSettings()
+		settings, err := d.keeper.RehearsalSettings(d.use.policiesRead...)
 		if err != nil {
 			return &rehearsalRun{err: err}
 		}

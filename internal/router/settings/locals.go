@@ -283,10 +283,12 @@ func (k *Keeper) LocalSettings() (values map[string]string, err error) {
 	return values, nil
 }
 
-// RehearsalSettings are the session's, with those of the transaction's that are not inert.
-func (k *Keeper) RehearsalSettings() (*pool.Settings, error) {
+// RehearsalSettings are the session's, with those of the transaction's that are not inert, or that a store's own code is to read.
+func (k *Keeper) RehearsalSettings(read ...string) (*pool.Settings, error) {
 	locals, err := k.LocalSettings()
-	if maps.DeleteFunc(locals, func(name, _ string) bool { return IsInert(name) && (!IsCustom(name) || k.takesAnyValue(name)) }); len(locals) == 0 {
+	if maps.DeleteFunc(locals, func(name, _ string) bool {
+		return IsInert(name) && (!IsCustom(name) || k.takesAnyValue(name)) && !slices.Contains(read, name)
+	}); len(locals) == 0 {
 		return k.Settings, err
 	}
 	values := k.Settings.Values()

@@ -151,7 +151,7 @@ DECLARE
     facts  text;
     kind   "char";
 BEGIN
-    SELECT concat_ws(' ', oid, relkind, relrowsecurity, relhasrules, relispartition, relkind = 'r' AND relhassubclass, cleave.published_writes(rel)), relkind
+    SELECT concat_ws(' ', oid, relkind, relrowsecurity, relforcerowsecurity, relhasrules, relispartition, relkind = 'r' AND relhassubclass, cleave.published_writes(rel)), relkind
     INTO facts, kind FROM pg_class WHERE oid = rel;
     IF kind = 'p' THEN
         family := ARRAY(SELECT relid FROM pg_partition_tree(rel));
@@ -165,6 +165,7 @@ BEGIN
             WHERE conrelid = ANY (family) AND conislocal AND CASE contype WHEN 'c' THEN cleave.is_code(conbin) ELSE contype = 'f' END ORDER BY 1),
         ARRAY(SELECT concat_ws(' ', t.oid, tgenabled, tgattr, p.oid, prosecdef, md5(cleave.unshared(prosrc))) FROM pg_trigger t JOIN pg_proc p ON p.oid = tgfoid
             WHERE tgrelid = ANY (family) AND NOT tgisinternal AND pronamespace <> 'cleave'::regnamespace ORDER BY 1),
+        ARRAY(SELECT concat_ws(' ', polcmd, polpermissive, polroles, polqual, '/', polwithcheck) FROM pg_policy WHERE polrelid = rel ORDER BY 1),
         ARRAY(SELECT enumlabel FROM pg_enum WHERE enumtypid = ANY (types) ORDER BY oid), -- by which their values travel
         (SELECT coalesce(min(indkey::text) FILTER (WHERE indisprimary), string_agg(DISTINCT indkey::text, ',')) -- what a batch may find its rows by
             FROM pg_index WHERE indrelid = rel AND indisunique AND indisvalid AND num_nonnulls(indexprs, indpred) = 0),

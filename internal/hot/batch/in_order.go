@@ -22,8 +22,11 @@ func (sh *share) updatesPublished() bool {
 	return slices.ContainsFunc(sh.folds, func(f *fold) bool { return f.specs[0].Published })
 }
 
-// writePublished adds the writes of the store's published tables.
-func (sh *share) writePublished() {
+// goesByItself says whether an insert's rows cannot be copied with all others of their table. PostgreSQL has no COPY under row security.
+func goesByItself(spec *shape.Spec) bool { return spec.Published || spec.RowSecurity }
+
+// writeInOrder adds those, and the updates of published tables.
+func (sh *share) writeInOrder() {
 	var next insertion
 	for _, m := range sh.members {
 		steps, inserts := m.Deferred.Steps, m.Deferred.Inserts
@@ -36,16 +39,28 @@ func (sh *share) writePublished() {
 				}
 				continue
 			}
-			row, spec := inserts[i], m.specs[inserts[i].Spec]
-			if i++; spec.Published && spec.Store == sh.at.Name {
-				if next.ref != row.Spec || len(next.owners) == maxSharedRows {
-					sh.addInsertion(&next)
-				}
-				next = insertion{row.Spec, spec, append(next.values, row.Values...), append(next.owners, m)}
+			if spec := m.specs[inserts[i].Spec]; goesByItself(spec) && spec.Store == sh.at.Name {
+				sh.addRow(&next, m, &inserts[i])
 			}
+			i++
 		}
 	}
 	sh.addInsertion(&next)
+}
+
+// addRow puts a row in the next statement, or in another if it cannot share that.
+func (sh *share) addRow(next *insertion, m *member, row *Insert) {
+	spec := m.specs[row.Spec]
+	for i, name := range spec.Settings {
+		if q, differs := sh.setting(name, row.Settings[i]); differs {
+			sh.addInsertion(next)
+			sh.addOr(q, nil, m.blame)
+		}
+	}
+	if next.ref != row.Spec || len(next.owners) == maxSharedRows {
+		sh.addInsertion(next)
+	}
+	*next = insertion{row.Spec, spec, append(next.values, row.Values...), append(next.owners, m)}
 }
 
 // insertion is rows that go in one statement.
