@@ -22,6 +22,7 @@ const (
 	fewRouters   = 8                      // may all log in at once
 	patienceEach = 600 * time.Microsecond // for each further router
 	longestRest  = time.Second
+	urgentRest   = 200 * time.Millisecond // all that have a connection may be waiting for such work
 )
 
 // LoginPace tells one pool when to open a further connection. Its zero value never holds one back.
@@ -33,14 +34,15 @@ type LoginPace struct {
 	rested   time.Time
 }
 
-// Allows says whether a login may begin now, for work that has waited since then.
-func (p *LoginPace) Allows(since time.Time) bool {
+// Allows says whether a login may begin now, for work that has waited since then. Urgent work may be holding up others.
+func (p *LoginPace) Allows(since time.Time, urgent bool) bool {
 	if p.Routers <= fewRouters {
 		return true
 	}
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	return p.underWay == 0 && time.Now().After(p.rested) && time.Since(since) >= time.Duration(p.Routers-fewRouters)*patienceEach
+	waited := time.Since(since)
+	return p.underWay == 0 && (urgent && waited >= urgentRest || time.Now().After(p.rested) && waited >= time.Duration(p.Routers-fewRouters)*patienceEach)
 }
 
 // Begin counts a login in, until end is called. No rest follows one that fails, as it does in a failover.
@@ -107,7 +109,7 @@ func (o *ownLogins) admit(pool *pgxpool.Pool, since time.Time) func(ok bool) {
 			defer o.mu.Unlock()
 			o.taking--
 		}
-	case stat.TotalConns() == 0 && !o.pace.isUnderWay() || o.pace.Allows(since):
+	case stat.TotalConns() == 0 && !o.pace.isUnderWay() || o.pace.Allows(since, true):
 		return o.pace.Begin()
 	}
 	return nil

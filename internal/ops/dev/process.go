@@ -72,6 +72,8 @@ func (c *Cluster) threads(role string) int {
 		return 1
 	case len(c.state.Elsewhere) > 0:
 		return cores
+	case role == config.RoleRouter && len(c.Config.Routers) > 8:
+		return min(cores, max(2*cores/len(c.Config.Routers), 2))
 	}
 	return min(cores, max(cores/4, 4))
 }

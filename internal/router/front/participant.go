@@ -20,7 +20,7 @@ func (b borrower) Borrow(at *store.Store, claim pool.Claim) (conn *pool.Conn, er
 	s := b.s
 	if conn = s.Pinned[at]; conn != nil {
 		err = conn.Use(s.Settings)
-	} else {
+	} else if err = b.mayJoin(at, claim); err == nil {
 		conn, err = s.Pools.GetFor(s.Tx.Context(), at, s.Login, s.Settings, claim, s.Tx.GroupUnderWay())
 		if v := s.Tx.View; err == nil && v != nil && v.Catalog != nil {
 			err = conn.UseUnder(v.Catalog.Schema, s.Settings)
@@ -33,6 +33,16 @@ func (b borrower) Borrow(at *store.Store, claim pool.Claim) (conn *pool.Conn, er
 		s.GiveBodiesIn(at, conn.Primary)
 	}
 	return conn, s.Keeper.KeepDefaults(conn)
+}
+
+// mayJoin refuses a transaction whose next store is keeping the clients of its first out.
+func (b borrower) mayJoin(at *store.Store, claim pool.Claim) error {
+	if s := b.s; claim == pool.Joining && !s.Tx.ChangedSchema {
+		if first := s.Tx.FirstHeld(); first != nil {
+			return s.Pools.MayJoin(first, at, s.Login, s.Tx.GroupUnderWay())
+		}
+	}
+	return nil
 }
 
 func (b borrower) Pinned(at *store.Store) bool { return b.s.Pinned[at] != nil }

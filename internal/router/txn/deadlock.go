@@ -62,6 +62,16 @@ func (tx *Tx) noteHeld(at *store.Store, conn *pool.Conn) {
 	}
 }
 
+// FirstHeld returns the connection that the transaction has had for longest, or nil.
+func (tx *Tx) FirstHeld() *pool.Conn {
+	tx.mu.Lock()
+	defer tx.mu.Unlock()
+	if len(tx.held) == 0 {
+		return nil
+	}
+	return tx.held[0].conn
+}
+
 // GiveBack releases a connection, which no cancel request of this session's can reach afterwards.
 func (tx *Tx) GiveBack(conn *pool.Conn) {
 	tx.mu.Lock()

@@ -199,9 +199,13 @@ func (ps *Pools) GetFor(ctx context.Context, s *store.Store, login auth.Login, s
 func (by claimant) await(ctx context.Context, s *store.Store, claim Claim) (*line, error) {
 	slot, err := by.role.budget.slots[claim].take(ctx, by)
 	if errors.Is(err, errBusy) {
-		return nil, sqlstate.Errorf(sqlstate.Retry, "store %s is overloaded: all of this router's connections to it are busy", s.Name)
+		return nil, errOverloaded(s)
 	}
 	return slot, err
+}
+
+func errOverloaded(s *store.Store) error {
+	return sqlstate.Errorf(sqlstate.Retry, "store %s is overloaded: all of this router's connections to it are busy", s.Name)
 }
 
 func (ps *Pools) lend(ctx context.Context, to claimant, s *store.Store, settings *Settings, claim Claim, find func() (*Conn, error)) (*Conn, error) {

@@ -56,6 +56,7 @@ type line struct {
 	stalled  time.Time // when it last had one after a stall
 	queued   time.Time // since when every caller has had to wait; zero if the last did not
 	shedding bool
+	blames   map[*line]time.Time // other stores' lines, and until when; see blame.go
 }
 
 type place struct {

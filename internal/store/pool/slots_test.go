@@ -58,6 +58,38 @@ func TestOverloadIsShedWithinASecondAndSparesOtherGroups(t *testing.T) {
 	})
 }
 
+func TestAFullStoreLeavesSlotsToTheClientsOfAnother(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		first, second, by := newSlots(40, true), newSlots(40, false), claimant{&pool{}, 1}
+		first.lines[by] = &line{claimant: by, of: first}
+		transfer := func(stay time.Duration) func() {
+			return func() {
+				if second.admits(by, first.lines[by]) {
+					l, err := second.take(t.Context(), by)
+					assert.NoError(t, err)
+					time.Sleep(stay)
+					l.give()
+				}
+			}
+		}
+		bystander := make(chan tally)
+		go func() {
+			time.Sleep(2 * time.Second)
+			bystander <- offer(t, first, by, 100, 8*time.Second, brief)
+		}()
+		offer(t, first, by, 1000, 10*time.Second, transfer(100*time.Millisecond))
+		other := <-bystander
+		assert.Zero(t, other.refused)
+		assert.Less(t, other.longest, 10*time.Millisecond)
+
+		time.Sleep(blameLasts)
+		offer(t, first, by, 1000, time.Second, func() {
+			assert.True(t, second.admits(by, first.lines[by]), "many at once that keep nobody out")
+			transfer(35 * time.Millisecond)()
+		})
+	})
+}
+
 func TestBacklogOfAFailoverIsNotShed(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		back := time.Now().Add(1500 * time.Millisecond)

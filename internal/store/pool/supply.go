@@ -41,7 +41,8 @@ func (s *supply) mayDial() bool {
 	}
 	now, since := time.Now(), slices.MinFunc(s.waiting, func(a, b waiter) int { return a.since.Compare(b.since) }).since
 	due := s.dials == 0 && (now.Sub(s.dialed) >= growEvery || now.Sub(s.returned) >= turnover) || now.Sub(since) >= tooFewAfter
-	if due && (s.pace.Allows(since) || s.dials == 0 && s.users() <= len(s.waiting)) { // or none can come back
+	first := s.waiting[0]                                                                                                                // the oldest that is urgent, if any is
+	if due && (s.pace.Allows(since, false) || s.pace.Allows(first.since, first.urgent) || s.dials == 0 && s.users() <= len(s.waiting)) { // or none can come back
 		return true
 	}
 	s.remind()

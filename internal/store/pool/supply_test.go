@@ -80,6 +80,35 @@ func TestEveryWaiterHearsThatTheStoreRefuses(t *testing.T) {
 	})
 }
 
+func TestOneOfManyRoutersLogsInSeldomToASlowStore(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const clients = 8
+		opened := func(routers int, urgent bool, keep time.Duration) int32 {
+			s := supply{maxDials: 2, users: func() int { return clients }}
+			s.pace.Routers = routers
+			var dials atomic.Int32
+			var crowd sync.WaitGroup
+			for range clients {
+				crowd.Go(func() {
+					c, _ := s.get(t.Context(), urgent, anyConn, func() (*Conn, error) {
+						dials.Add(1)
+						time.Sleep(100 * time.Millisecond)
+						return &Conn{}, nil
+					})
+					time.Sleep(keep)
+					s.takeBack(c)
+				})
+			}
+			time.Sleep(time.Second)
+			defer crowd.Wait()
+			return dials.Load()
+		}
+		assert.Greater(t, opened(2, false, 120*time.Millisecond), int32(2))
+		assert.EqualValues(t, 1, opened(100, false, 120*time.Millisecond))
+		assert.EqualValues(t, clients, opened(100, true, time.Hour), "those who may be waiting for each other must all have one soon")
+	})
+}
+
 func TestPoolGrowsSlowlyWhileConnectionsComeBack(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		opened := func(keep time.Duration) int32 {
