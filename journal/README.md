@@ -113,6 +113,8 @@ One entry for each design decision: the problem, the options with their numbers,
 | [small-pools](small-pools.md) | Why did a small sale stall on a stock PostgreSQL? |
 | [written-once](written-once.md) | Which logic was written twice, and why do calls to a coordinator not use gRPC? |
 | [scale](scale.md) | What gave way at scale, and in what order? |
+| [heat](heat.md) | When is a table hot? |
+| [logins](logins.md) | How do many routers keep from burying a slow store, and one full store from refusing another's clients? |
 | [many-routers](many-routers.md) | What does a store pay for each router, and what happens in an overload? |
 | [routers-on-machines](routers-on-machines.md) | Does throughput grow with 25 routers on machines of their own? |
 | [peak-day](peak-day.md) | Does the peak day hold on separate machines? |
