@@ -116,6 +116,8 @@ func TestWriteOrListOfKeysShowsNoCommitWithoutAnEarlierOne(t *testing.T) {
 			}
 		})
 	}
+	runAll(t, reader, `SET default_transaction_isolation = 'repeatable read'`)
+	require.Equal(t, rows+1, number(t, reader, `WITH marked AS (UPDATE keyed SET mark = 2 RETURNING n) SELECT count(*) FROM marked`))
 }
 
 // The first commit's router stops before it can stamp it. The listener's hears of both at once.

@@ -57,6 +57,12 @@ func (x *Executor) keepInOrder(p *txn.Participant, r *state.Request) error {
 			x.Tx.Begin, x.Tx.Isolation = "BEGIN ISOLATION LEVEL REPEATABLE READ", txn.RepeatableRead
 		}
 	case !x.Tx.KeepsSnapshot() || !txn.TakesSnapshot(r.Kind) || r.NoTransaction:
+	case r.Alone && r.Kind <= analyze.Merge && len(r.Writes)+len(r.Locks) > 0:
+		if tables = crossedTables(p.Store.Last().State, r.Statement); tables != nil {
+			if keys, named := x.keysNamed(r); named && keys <= 1 {
+				return nil
+			}
+		}
 	case r.Alone:
 		tables = x.scanned(p.Store.Last().State, r.Statement)
 	case x.Tx.Isolation == txn.Serializable:
