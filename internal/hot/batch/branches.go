@@ -66,7 +66,9 @@ func (r *run) branchStores() (stores []*store.Store) {
 }
 
 func (r *run) newPlace() *place {
-	p := &place{finished: make(chan struct{}), branched: r.branchStores(), ranked: map[int64]bool{}}
+	p := &place{answered: make(chan struct{}), finished: make(chan struct{}), branched: r.branchStores(), ranked: map[int64]bool{}}
+	decider := r.decider.at
+	p.isUndecided = func() bool { return isUndecided(decider, p.id) }
 	p.finishing = sync.OnceValue(func() func() { return r.finishBranches(p, true) })
 	for _, m := range r.members {
 		if len(m.Deferred.Branches) > 0 {

@@ -10,7 +10,11 @@ import (
 	"cleave/internal/store"
 )
 
-const paceWait = 30 * time.Millisecond
+const (
+	paceWait = 30 * time.Millisecond
+	// overtakenAfter is how long a decided batch waits for the decision of one ahead, before it asks whether that has come at all.
+	overtakenAfter = 3 * time.Millisecond
+)
 
 // order makes one service's batches show in every store in the order in which they began to decide. It does for them what
 // a barrier does for other transactions, without asking any store, and lets a batch finish while the one before still does.
@@ -26,7 +30,10 @@ type place struct {
 	prepared []*store.Store
 	ahead    []*place
 	entered  time.Time
+	answered chan struct{} // closed once its decider has
 	finished chan struct{}
+
+	isUndecided func() bool // asks its decider
 
 	branched  []*store.Store // in which its members have branches
 	ranked    map[int64]bool // the serials of those members
@@ -89,13 +96,33 @@ func (o *order) follows(p *place, at *store.Store) []xact.ID {
 	o.mu.Lock()
 	ahead := preparedIn(p.ahead, at)
 	o.mu.Unlock()
-	if len(ahead) == 0 {
+	if ahead = slices.DeleteFunc(ahead, (*place).isOvertaken); len(ahead) == 0 {
 		return nil
 	}
 	for _, earlier := range ahead[:len(ahead)-1] {
 		<-earlier.finished
 	}
 	return []xact.ID{ahead[len(ahead)-1].id}
+}
+
+// isOvertaken is for a batch that is decided, and so cannot have seen one that is not. That one may be waiting at the gate of a cut,
+// whose barrier waits for the caller.
+func (p *place) isOvertaken() bool {
+	select {
+	case <-p.answered:
+		return false
+	case <-time.After(overtakenAfter):
+		return p.isUndecided()
+	}
+}
+
+// isUndecided is false if the decider does not say.
+func isUndecided(decider *store.Store, id xact.ID) bool {
+	g := decider.Last()
+	ctx, cancel := context.WithTimeout(g.Context(), checkWait)
+	defer cancel()
+	outcomes, err := xact.Outcomes(ctx, g.Primary, []xact.ID{id})
+	return err == nil && outcomes[0] == xact.Undecided
 }
 
 func preparedIn(places []*place, at *store.Store) []*place {

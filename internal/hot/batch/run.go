@@ -424,6 +424,7 @@ func (r *run) decide(id xact.ID, place *place) error {
 	r.decider.updateRows()
 	var commit wire.Result
 	_, err := r.decider.send(wire.Query{SQL: "SET LOCAL lock_timeout = 2000"}, r.Committer.Decide(ids...), wire.Query{SQL: "COMMIT"}.To(&commit)) // it may wait for a cut
+	close(place.answered)
 	if err = cmp.Or(err, xact.CheckCommit(commit, nil)); err == nil {
 		crashpoint.Hit("hot/decided")
 	}
