@@ -20,6 +20,7 @@ import (
 const (
 	expectMethod = "expect/1"
 	warmEvery    = time.Second
+	growWithin   = 5 * time.Second
 	warmConns    = 7 // for a lane's batches and its inspectors
 	warmOwnConns = 4 // for draws, barriers, marks and watches
 )
@@ -55,7 +56,10 @@ func (s *Service) expect(_ context.Context, request []byte) ([]byte, error) {
 
 // warm opens connections for batches, and has their backends get to know some tables.
 func (s *Service) warm(at *store.Store, o *origin, tables []string, plans ...wire.Query) {
-	queries := []wire.Query{wire.Text(`SELECT cleave.begin_batch($1, '', '', '{}')`, s.Token()), OpenTables(tables)}
+	queries := []wire.Query{
+		wire.Text(`SELECT cleave.begin_batch($1, '', '', '{}')`, s.Token()), OpenTables(tables),
+		wire.Text(`SELECT cleave.load_batches($1, $2)`, s.Token(), literal.Array(tables)),
+	}
 	for _, table := range tables {
 		queries = append(queries, digestQuery(shape.Target{Table: table, Width: math.MaxInt16}))
 	}
@@ -92,13 +96,32 @@ func WarmOwn(at *store.Store, n, watchers int) {
 	}
 	var all sync.WaitGroup // at once, so that each takes another, and none is kept from other work for long
 	for i := range n {
-		all.Go(func() {
-			_ = db.AcquireFunc(ctx, func(conn *pgxpool.Conn) error { // whoever needs the store will be told
-				_, _ = xact.Prepared(ctx, conn)
-				_, err := conn.Exec(ctx, `SELECT cleave.begin_rehearsals(''), cleave.decided('{}', '{}'), CASE WHEN $1 THEN cleave.watch_inserts('{}') END`, i < watchers)
-				return err
-			})
-		})
+		all.Go(func() { warmOne(ctx, db, i < watchers) })
 	}
 	all.Wait()
+}
+
+// GrowOwn is WarmOwn for a store that is at work, or shares its processors with one. It opens one connection at a time.
+func GrowOwn(ctx context.Context, at *store.Store, n int) {
+	ctx, cancel := context.WithTimeout(ctx, growWithin)
+	defer cancel()
+	db, err := at.Pool(ctx)
+	for i := 0; err == nil && i < n && int(db.Stat().TotalConns()) < n && ctx.Err() == nil; i++ {
+		idle := db.AcquireAllIdle(ctx) // or the pool would lend one of those
+		time.AfterFunc(time.Millisecond, func() {
+			for _, conn := range idle {
+				conn.Release()
+			}
+		})
+		warmOne(ctx, db, false)
+	}
+}
+
+// warmOne ignores errors, since whoever needs the store will be told.
+func warmOne(ctx context.Context, db *pgxpool.Pool, watcher bool) {
+	_ = db.AcquireFunc(ctx, func(conn *pgxpool.Conn) error {
+		_, _ = xact.Prepared(ctx, conn)
+		_, err := conn.Exec(ctx, `SELECT cleave.begin_rehearsals(''), cleave.decided('{}', '{}'), cleave.load_draws(), CASE WHEN $1 THEN cleave.watch_inserts('{}') END`, watcher)
+		return err
+	})
 }

@@ -307,6 +307,7 @@ func (r *run) evict(ctx context.Context) error {
 }
 
 func (r *run) retire(ctx context.Context) error {
+	r.hangUp() // so that the pool lends the backend that knows the group
 	db, err := r.Source.Pool(ctx)
 	if err != nil {
 		return err

@@ -77,7 +77,7 @@ func (h *HotRows) foreseeFlip(group int) {
 func (h *HotRows) warmOwn(stores ...*store.Store) {
 	for _, at := range stores {
 		if g, n := at.Want(), h.crowd+h.pipelines; !g.Valid() || int(g.Pool.Stat().TotalConns()) < n {
-			go batch.WarmOwn(at, n, 0)
+			go batch.GrowOwn(h.Life, at, n)
 		}
 	}
 }

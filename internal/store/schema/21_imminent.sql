@@ -37,4 +37,27 @@ BEGIN
     RETURN proof <> '' AND stack = '' AND proof = md5(cleave.broadcast_proof(true));
 END $$;
 
-REVOKE ALL ON FUNCTION cleave.foretell, cleave.stand_down FROM PUBLIC;
+-- These have a backend compile and plan the functions that a flip's held orders would wait for. They change nothing.
+CREATE FUNCTION cleave.load_draws() RETURNS void LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
+BEGIN
+    PERFORM cleave.is_kept(token, 'cleave.era', cleave.keep_draws('cleave.era', cleave.keep_draws('cleave.era', '{}', '1 s'), '1 s')) FROM cleave.meta;
+END $$;
+
+CREATE FUNCTION cleave.load_batches(token text, tables text[]) RETURNS void LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
+DECLARE
+    call text;
+BEGIN
+    PERFORM cleave.require_token(token), cleave.disturbed_since(token, -1, '{cleave.era}');
+    FOR call IN
+        SELECT format('SELECT cleave.key_%s_share($1, ''{}'')', id) FROM cleave.stand_ins
+        WHERE child = ANY (ARRAY(SELECT to_regclass(name) FROM unnest(tables) name)) AND to_regproc(format('cleave.key_%s_share', id)) IS NOT NULL
+    LOOP
+        EXECUTE call USING token;
+    END LOOP;
+    PERFORM cleave.decide(token, '{}', '{}', '{}');
+    RAISE SQLSTATE 'CL021'; -- which gives up the locks
+EXCEPTION WHEN SQLSTATE 'CL021' OR lock_not_available THEN
+    NULL;
+END $$;
+
+REVOKE ALL ON FUNCTION cleave.foretell, cleave.stand_down, cleave.load_draws FROM PUBLIC;
