@@ -39,14 +39,22 @@ func BenchmarkBackfillUnderWrites(b *testing.B) {
 		load := writeLoad{rate: *benchRate, pick: broadlySkewed, forms: churning}
 		quiet, _ := load.runFor(m, *benchTime/5)
 		b.ReportMetric(percentileMS(quiet, 99), "p99-quiet-ms")
+		const position = `pg_current_wal_insert_lsn() - '0/0'`
+		size, logged := m.number(m.owner.app, `pg_table_size('items')`), m.number(m.follower.app, position)
 		stopLoad, began := load.start(b, m), time.Now()
+		reached := func(point string) {
+			b.ReportMetric(time.Since(began).Seconds(), "s-until-"+point)
+			b.ReportMetric((m.number(m.follower.app, position)-logged)/size, "WAL/table-until-"+point)
+		}
 		for _, point := range []string{"rows-copied", "indexed"} {
-			m.at("backfill/"+point, func() { b.ReportMetric(time.Since(began).Seconds(), "s-until-"+point) })
+			m.at("backfill/"+point, func() { reached(point) })
 		}
 		defer m.watchMost(b, "longest-snapshot-s", `SELECT coalesce(max(extract(epoch FROM now() - coalesce(xact_start, query_start))), 0)
 			FROM pg_stat_activity WHERE backend_xmin IS NOT NULL AND backend_type IN ('client backend', 'walsender')`)()
 		watch := m.stopwatch()
-		b.ReportMetric(seconds(func() { e.copy(m, true); watch.mark()() }), "s-to-copy")
+		e.copy(m, true)
+		watch.mark()()
+		reached("caught-up")
 		if m.running != nil {
 			b.ReportMetric(seconds(m.requireVerified), "s-to-verify")
 			b.ReportMetric(processMB(), "MB")
@@ -55,6 +63,8 @@ func BenchmarkBackfillUnderWrites(b *testing.B) {
 		if watch.mark()(); m.running == nil { // native replication can be checked only at rest, and may use every core for it
 			b.ReportMetric(seconds(m.requireSameSum), "s-to-verify")
 		}
+		m.exec(m.inside(m.follower), `VACUUM items`) // which autovacuum would do sooner or later
+		b.ReportMetric((m.number(m.follower.app, position)-logged)/size, "WAL/table")
 	})
 }
 

@@ -1,6 +1,7 @@
 package replicate
 
 import (
+	"cmp"
 	"context"
 	"flag"
 	"fmt"
@@ -34,6 +35,7 @@ var (
 	benchNote    = flag.Int("note", 96, "bytes of text in each row, which has 60 more")
 	benchConfine = flag.Bool("confined", false, "give the benchmarks' table a check of the application's own, which confines it")
 	benchUUID    = flag.Bool("uuid", false, "give the benchmarks' table a uuid key, in no order")
+	benchOrders  = flag.Bool("orders", false, "give the benchmarks' rows an order's columns too, 335 bytes in all, and a second unique key")
 	benchBuffers = flag.String("buffers", "2GB", "shared_buffers of the benchmarks' servers")
 	benchLog     = flag.String("log", "8GB", "their max_wal_size")
 	benchApart   = flag.String("follower-dir", os.TempDir(), "where the benchmarks' target keeps its data, as on a disk of its own")
@@ -43,15 +45,27 @@ var (
 	}
 )
 
-// A key and two more indexes.
-const (
-	itemsKey     = `ALTER TABLE items ADD PRIMARY KEY (id);`
-	itemsOthers  = `CREATE INDEX ON items (owner); CREATE INDEX ON items (at);`
-	itemsIndexes = itemsKey + itemsOthers
-)
+const itemsKey = `ALTER TABLE items ADD PRIMARY KEY (id);`
+
+func itemsOthers() string {
+	if *benchOrders {
+		return `CREATE UNIQUE INDEX ON items (number); CREATE INDEX ON items (owner, at); CREATE INDEX ON items (status, at);`
+	}
+	return `CREATE INDEX ON items (owner); CREATE INDEX ON items (at);`
+}
+
+func itemsIndexes() string { return itemsKey + itemsOthers() }
+
+func ifOrders(sql string) string {
+	if *benchOrders {
+		return sql
+	}
+	return ""
+}
 
 func itemsTable() string {
-	return fmt.Sprintf(`CREATE TABLE items (id %s NOT NULL, owner int, qty int, at timestamptz, note text);`, map[bool]string{false: "bigint", true: "uuid"}[*benchUUID])
+	return fmt.Sprintf(`CREATE TABLE items (id %s NOT NULL, owner int, qty int, at timestamptz, note text %s);`,
+		map[bool]string{false: "bigint", true: "uuid"}[*benchUUID], ifOrders(`, status text, total numeric(12,2), number text, address text, details jsonb, remarks text`))
 }
 
 // itemKey is the key of the row with a number.
@@ -63,14 +77,16 @@ func itemKey(number any) string {
 }
 
 func insertItems(from, to int) string {
-	return fmt.Sprintf(`INSERT INTO items SELECT %s, random() * 100000, 0, clock_timestamp(), nullif(rpad('', %d, md5(i::text)), '')
-		FROM generate_series(%d, %d) i;`, itemKey("i"), *benchNote, from, to)
+	return fmt.Sprintf(`INSERT INTO items SELECT %s, random() * 100000, 0, clock_timestamp(), nullif(rpad('', %d, md5(i::text)), '') %s
+		FROM generate_series(%d, %d) i;`, itemKey("i"), *benchNote, ifOrders(`, (ARRAY['new', 'paid', 'sent'])[1 + i % 3], i % 50000 / 100.0, 'LM-' || i,
+		i % 900 || ' High Street, Springfield, 12345', '{"channel": "web", "coupon": null, "gift": false}',
+		CASE WHEN i % 200 = 0 THEN (SELECT string_agg(md5((i + x)::text), '') FROM generate_series(1, 125) x) END`), from, to)
 }
 
-// benchDatabase is an empty database on a server that flushes its commits.
+// benchDatabase is an empty database on a server that flushes its commits, and logs hints as a store does.
 func benchDatabase(b *testing.B, server string, settings ...string) string {
 	if server == "" {
-		return pgtest.Start(b, append(settings, "shared_buffers="+*benchBuffers, "max_wal_size="+*benchLog, "maintenance_work_mem=256MB")...).DSN
+		return pgtest.Start(b, append(settings, "shared_buffers="+*benchBuffers, "max_wal_size="+*benchLog, "maintenance_work_mem=256MB", "wal_log_hints=on")...).DSN
 	}
 	dsn, admin := newDatabase(b, server), pgtest.Connect(b, server)
 	b.Cleanup(func() {
@@ -104,8 +120,8 @@ func benchMove(b *testing.B, rows int, sourceSettings ...string) *move {
 		m.exec(m.inside(m.follower), check)
 		m.exec(m.inside(m.owner), check)
 	}
-	m.exec(m.inside(m.follower), itemsIndexes)
-	m.write(itemsIndexes, `VACUUM ANALYZE items`, `CHECKPOINT`)
+	m.exec(m.inside(m.follower), itemsIndexes())
+	m.write(itemsIndexes(), `VACUUM ANALYZE items`, `CHECKPOINT`)
 	if *benchUncached {
 		m.keepUncached(m.owner)
 		m.keepUncached(m.follower)
@@ -122,7 +138,11 @@ type writeLoad struct {
 	rate  int
 	pick  func(n int) int
 	forms []string // of the writes, if they are not all updates
+
+	together int // if set, a transaction is instead one update of so many rows
 }
+
+func (l writeLoad) writes() int { return cmp.Or(l.together, 5) }
 
 const updateItem = `UPDATE items SET qty = qty + 1 WHERE id = $1`
 
@@ -130,9 +150,16 @@ const updateItem = `UPDATE items SET qty = qty + 1 WHERE id = $1`
 var churning = []string{updateItem, updateItem, `DELETE FROM items WHERE id = $1`, `INSERT INTO items VALUES ($1, 1, 0, now()) ON CONFLICT DO NOTHING`}
 
 func (l writeLoad) transaction() *pgx.Batch {
-	ids := []int{l.pick(*benchRows), l.pick(*benchRows), l.pick(*benchRows), l.pick(*benchRows), l.pick(*benchRows)}
+	ids := make([]int, l.writes())
+	for i := range ids {
+		ids[i] = l.pick(*benchRows)
+	}
 	slices.Sort(ids)
 	var batch pgx.Batch
+	if l.together > 1 {
+		batch.Queue(`UPDATE items SET qty = qty + 1 WHERE id = ANY ($1)`, ids)
+		return &batch
+	}
 	for _, id := range ids {
 		sql := updateItem
 		if l.forms != nil {
@@ -160,7 +187,7 @@ func (l writeLoad) run(ctx context.Context, m *move) (latencies *hdrhistogram.Hi
 				if l.rate == 0 {
 					due = time.Now()
 				} else {
-					due = due.Add(time.Duration(rand.ExpFloat64() * float64(5*len(conns)) / float64(l.rate) * float64(time.Second)))
+					due = due.Add(time.Duration(rand.ExpFloat64() * float64(l.writes()*len(conns)) / float64(l.rate) * float64(time.Second)))
 					time.Sleep(time.Until(due))
 				}
 				if err := conn.SendBatch(m.t.Context(), l.transaction()).Close(); err != nil {
@@ -174,7 +201,7 @@ func (l writeLoad) run(ctx context.Context, m *move) (latencies *hdrhistogram.Hi
 		})
 	}
 	clients.Wait()
-	return latencies, float64(5*latencies.TotalCount()) / time.Since(began).Seconds()
+	return latencies, float64(l.writes()) * float64(latencies.TotalCount()) / time.Since(began).Seconds()
 }
 
 // start runs the load until the function that it returns is called, which reports its figures.
@@ -280,9 +307,9 @@ var engines = map[string]engine{
 		settings: []string{"wal_level=logical"},
 		copy: func(m *move, underWrites bool) {
 			target := m.inside(m.follower)
-			before, after := "", itemsIndexes
+			before, after := "", itemsIndexes()
 			if underWrites { // it cannot apply an update without the key
-				before, after = itemsKey, itemsOthers
+				before, after = itemsKey, itemsOthers()
 			}
 			m.write(`DROP TRIGGER cleave_guard ON items; CREATE PUBLICATION items FOR TABLE items`)
 			m.exec(target, `DROP TABLE items;`+itemsTable()+before)
