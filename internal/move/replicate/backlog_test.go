@@ -96,6 +96,23 @@ func TestABacklogDrainsThoughDDLFailsEveryBatchThatWritesItsRows(t *testing.T) {
 	m.await("the end of the restarts", func() bool { return m.stream.Progress().Restarts == "" })
 }
 
+func TestALockOnATableWithNoChangesHoldsNoBatchUp(t *testing.T) {
+	m := newMove(t, stockSchema, stockRows)
+	m.options.mayLose = time.Nanosecond
+	m.follow()
+	m.pileUp(5001, 10_000)
+	m.interrupt("a")
+	m.requireSame()
+	m.exec(pgtest.Connect(t, m.owner.dsn), `BEGIN; `+pastGuards+`ALTER TABLE stock ADD undone int; ROLLBACK`)
+	for _, p := range []*place{m.owner, m.follower} {
+		m.exec(m.inside(p), `BEGIN; LOCK stock`)
+	}
+	_ = m.stop()
+	m.write(`INSERT INTO history VALUES (1)`)
+	m.run() // which must read the tables' layouts
+	m.drain()
+}
+
 func TestOnlyWhatHoldsOthersUpCancelsABuild(t *testing.T) {
 	m := newMove(t, stockSchema, stockRows)
 	const size = `SELECT pg_relation_size('stock_pkey')`

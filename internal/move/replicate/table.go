@@ -87,7 +87,7 @@ func readEnds(ctx context.Context, db querier, group int) (ends []end, stamp str
 	return ends, stamp, err
 }
 
-// requireCurrent fails if DDL has changed one of the tables since they were read, or is about to.
+// requireCurrent fails if DDL has changed one of the tables since they were read, or is about to. DDL that was rolled back leaves its xmax too.
 func requireCurrent(ctx context.Context, db store.Execer, ends []end) error {
 	oids, versions := make([]uint32, len(ends)), make([]int64, len(ends))
 	for i, e := range ends {
@@ -95,7 +95,7 @@ func requireCurrent(ctx context.Context, db store.Execer, ends []end) error {
 	}
 	_, err := db.Exec(ctx, `SELECT cleave.open_table(relation, e.version, 'ACCESS SHARE', true)
 		FROM unnest($1::oid[], $2::int8[]) e (relation, version) LEFT JOIN cleave.captured c USING (relation)
-		WHERE c.version IS DISTINCT FROM e.version OR c.xmax <> 0`, oids, versions)
+		WHERE c.version IS DISTINCT FROM e.version OR c.xmax <> 0 AND (cleave.is_running(c.xmax) OR NOT cleave.is_latest('cleave.captured', c.ctid))`, oids, versions)
 	return err
 }
 

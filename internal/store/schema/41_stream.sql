@@ -214,7 +214,8 @@ $$;
 -- Lets a table's changes be parked, as after its rows have been copied. Its backlog is then relayed in slices.
 CREATE FUNCTION cleave.begin_backlog(rel oid) RETURNS void LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp SET lock_timeout = '100ms' AS $$
 BEGIN
-    PERFORM FROM cleave.captured WHERE relation = rel FOR KEY SHARE; -- so that DDL that ends its capture finds the load
+    PERFORM FROM cleave.last_captured FOR SHARE; -- so that DDL that ends its capture finds the load
+    PERFORM FROM cleave.captured WHERE relation = rel; -- whose xmax only DDL may set
     IF NOT FOUND THEN
         RAISE SQLSTATE 'CL013' USING MESSAGE = format('table %s has changed', rel::regclass);
     END IF;
