@@ -22,7 +22,7 @@ type facts struct {
 	Text               config.Text
 	Sorted             string              // a digest of how a sample of text sorts
 	Extensions         map[string]string   // their versions
-	Available          map[string][]string // likewise, the default first
+	Available          map[string][]string // likewise, the default first; only of the target, since they are read from many files
 	Ordinary           []string            // the roles that are no superusers, quoted
 	Logins             map[string]string   // a digest of each one's verifier, by its quoted name; only a superuser has these
 	Replicators        []string            // those of them that standbys use, or may
@@ -40,7 +40,7 @@ const factsSQL = `
 		'Sorted', (` + sortedSQL + `),
 		'Extensions', (SELECT json_object_agg(extname, extversion) FROM pg_extension),
 		'Available', (SELECT json_object_agg(name, default_version || versions) FROM pg_available_extensions
-			LEFT JOIN (SELECT name, array_agg(version) AS versions FROM pg_available_extension_versions GROUP BY name) v USING (name)),
+			LEFT JOIN (SELECT name, array_agg(version) AS versions FROM pg_available_extension_versions GROUP BY name) v USING (name) WHERE $1),
 		'Ordinary', (SELECT json_agg(quote_ident(rolname)) FROM pg_roles WHERE NOT rolsuper),
 		'User', quote_ident(current_user),
 		'Superuser', cleave.is_superuser(),
@@ -72,12 +72,12 @@ func (m *move) awaitStores(ctx context.Context) error {
 	return cmp.Or(source, target)
 }
 
-func readFacts(ctx context.Context, s *store.Store) (*facts, error) {
+func readFacts(ctx context.Context, s *store.Store, isTarget bool) (*facts, error) {
 	ctx, cancel := context.WithTimeout(ctx, storePatience)
 	defer cancel()
 	f := &facts{}
 	err := s.Retry(ctx, func(g *store.Grant) error {
-		if err := g.Pool.QueryRow(ctx, standbysSQL+factsSQL).Scan(f); err != nil || !f.Superuser {
+		if err := g.Pool.QueryRow(ctx, standbysSQL+factsSQL, isTarget).Scan(f); err != nil || !f.Superuser {
 			return err
 		}
 		return g.Pool.QueryRow(ctx, loginsSQL).Scan(&f.Logins, &f.Replicators)
@@ -92,7 +92,7 @@ func (m *move) checkStores(ctx context.Context) error {
 		if all[s] != nil {
 			continue
 		}
-		f, err := readFacts(ctx, s)
+		f, err := readFacts(ctx, s, s == m.target)
 		if err != nil {
 			return err
 		}

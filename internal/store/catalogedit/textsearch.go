@@ -16,6 +16,5 @@ const AlteredSearch = `
 				(SELECT format(E'ALTER TEXT SEARCH CONFIGURATION %s ADD MAPPING FOR %I WITH %s;\n', c.oid::regconfig, alias,
 					string_agg(mapdict::regdictionary::text, ', ' ORDER BY mapseqno))
 				FROM pg_ts_config_map WHERE (mapcfg, maptokentype) = (c.oid, tokid) HAVING count(*) > 0)), '')
-			FROM pg_ts_config c, ts_token_type(cfgparser), initdb
-			WHERE (c.tableoid, c.oid) IN (TABLE members) OR c.oid < 16384 AND (
-				SELECT count(*) <> 19 OR max(m.xmin::text::bigint) > last FROM pg_ts_config_map m WHERE mapcfg = c.oid)))`
+			FROM (SELECT c.* FROM pg_ts_config c, initdb WHERE (c.tableoid, c.oid) IN (TABLE members) OR c.oid < 16384 AND (
+				SELECT count(*) <> 19 OR max(m.xmin::text::bigint) > last FROM pg_ts_config_map m WHERE mapcfg = c.oid) OFFSET 0) c, ts_token_type(cfgparser)))`
