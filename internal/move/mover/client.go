@@ -262,7 +262,7 @@ func (j *Job) askFlip(name string, o FlipOptions) error {
 // Verify compares the two copies afresh, under live writes, and with repair makes the follower agree.
 func (c *Client) Verify(ctx context.Context, name string, repair bool) (*Verdict, error) {
 	job, err := c.order(ctx, name, func(j *Job, _ group.Group, _ group.Place) error {
-		if j.Verdict != nil || repair && !j.Repair {
+		if j.Verdict != nil || repair && !j.Repair || j.holdsVerification() {
 			j.withdrawVerdict(repair)
 		}
 		return j.requireUnderWay(name)

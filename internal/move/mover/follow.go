@@ -119,7 +119,7 @@ func (l *leg) reportFaults(ctx context.Context, began Job) error {
 
 func (l *leg) serveVerifications(ctx context.Context) error {
 	for {
-		job, err := l.await(ctx, func(j Job) bool { return !j.Verdict.isCurrent() })
+		job, err := l.await(ctx, func(j Job) bool { return !j.Verdict.isCurrent() && !j.holdsVerification() })
 		if err != nil {
 			return err
 		}
@@ -127,10 +127,14 @@ func (l *leg) serveVerifications(ctx context.Context) error {
 			sleep.For(ctx, 20*time.Millisecond)
 			continue
 		}
-		round, stop := l.while(ctx, job.sameRound)
+		round, stop := l.while(ctx, func(j Job) bool { return job.sameRound(j) && !j.holdsVerification() })
 		l.say("verifying")
 		verdict, err := l.verify(round, job)
-		stop()
+		overtaken := round.Err() != nil
+		if stop(); overtaken && err != nil {
+			l.say("")
+			continue
+		}
 		l.mu.Lock()
 		l.verifying.Note(err)
 		l.mu.Unlock()

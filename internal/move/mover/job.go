@@ -40,8 +40,9 @@ type Job struct {
 
 	Fault string `json:"fault,omitempty"` // what keeps a move from going on, and is not cured by trying again
 
-	Paused bool `json:"paused"`
-	Limit  int  `json:"limit"` // rows a second for the copy; 0 for no limit
+	Paused      bool `json:"paused"`
+	PausedRound int  `json:"paused_round,omitempty"` // a verification that is asked for after the pause goes ahead
+	Limit       int  `json:"limit"`                  // rows a second; 0 for no limit
 
 	Round   int      `json:"round"` // raised whenever Verdict is withdrawn
 	Repair  bool     `json:"repair"`
@@ -88,6 +89,11 @@ func (j Job) Active() bool { return j.Stage != "" && j.Stage != Finished && j.St
 
 func (j Job) sameRound(other Job) bool { return j.Serial == other.Serial && j.Round == other.Round }
 
+// Pause stops the copy, the relay and any verification that is due.
+func (j *Job) Pause() { j.Paused, j.PausedRound = true, j.Round }
+
+func (j Job) holdsVerification() bool { return j.Paused && j.Round == j.PausedRound }
+
 // abridge keeps the errors that a job quotes from making its record too large.
 func (j *Job) abridge() {
 	for _, text := range []*string{&j.Failure, &j.Leftover, &j.Fault, &j.Flip.Refusal} {
@@ -128,7 +134,9 @@ type Progress struct {
 	RowsCopied    int64     `json:"rows_copied"`
 	RowsTotal     int64     `json:"rows_total"`
 	RowsPerSecond float64   `json:"rows_per_second"`
-	LagMS         *float64  `json:"lag_ms"` // nil if unknown
+	Done          float64   `json:"done,omitempty"`         // the part of the copy, the indexes and their verification together
+	SecondsLeft   float64   `json:"seconds_left,omitempty"` // for those; 0 if unknown
+	LagMS         *float64  `json:"lag_ms"`                 // nil if unknown
 
 	// How long the flip with this serial has waited for a quick drain, for the mover that takes over.
 	FlipSerial int           `json:"flip_serial,omitempty"`

@@ -27,7 +27,8 @@ type GroupStatus struct {
 	LastStallMS float64  `json:"last_stall_ms"`
 	RowsCopied  int64    `json:"rows_copied"`
 	RowsTotal   int64    `json:"rows_total"`
-	Progress    float64  `json:"progress"` // of the copy, from 0 to 1
+	Progress    float64  `json:"progress"` // of the copy and its verification, from 0 to 1
+	SecondsLeft float64  `json:"seconds_left,omitempty"`
 	Paused      bool     `json:"paused"`
 	Detail      string   `json:"detail"`
 	Fault       string   `json:"fault,omitempty"`     // why the move has stopped
@@ -103,9 +104,9 @@ func describe(g group.Group, place group.Place, job Job, p Progress) GroupStatus
 	switch {
 	case job.Active():
 		s.RowsCopied, s.RowsTotal, s.Progress, s.Paused = p.RowsCopied, p.RowsTotal, p.Fraction(), job.Paused
-		s.LagMS, s.Detail, s.Restarts, s.Fault = p.LagMS, p.Detail, p.Restarts, job.Fault
+		s.LagMS, s.Detail, s.Restarts, s.Fault, s.SecondsLeft = p.LagMS, p.Detail, p.Restarts, job.Fault, p.SecondsLeft
 		if !p.describes(job) {
-			s.LagMS, s.Detail, s.Restarts = nil, "waiting for a mover", ""
+			s.LagMS, s.Detail, s.Restarts, s.SecondsLeft = nil, "waiting for a mover", "", 0
 		}
 		if job.Verdict != nil {
 			s.Progress = 1
@@ -144,10 +145,5 @@ func phase(place group.Place, job Job, p Progress) string {
 	return "copying"
 }
 
-// Fraction is how much of the copy is done. The total is an estimate, so it stays below 1 until the copy has ended.
-func (p Progress) Fraction() float64 {
-	if p.Copied {
-		return 1
-	}
-	return min(float64(p.RowsCopied)/float64(max(p.RowsTotal, 1)), 0.99)
-}
+// Fraction is how much of the copy and its verification is done. That is an estimate, so it stays below 1.
+func (p Progress) Fraction() float64 { return min(p.Done, 0.99) }

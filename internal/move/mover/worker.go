@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"log/slog"
+	"math"
 	"reflect"
 	"sync"
 	"sync/atomic"
@@ -277,6 +278,9 @@ func (w *worker) progress() Progress {
 	}
 	s := w.stream.Progress()
 	p.Copied, p.RowsCopied, p.RowsTotal, p.RowsPerSecond = s.Copied, s.RowsCopied, s.RowsTotal, s.RowsPerSecond
+	if p.Done = s.Done; w.job.Value.Verdict == nil || !s.Copied {
+		p.SecondsLeft = math.Ceil(s.Left.Seconds())
+	}
 	if !s.Paused {
 		p.Restarts = s.Restarts
 	}

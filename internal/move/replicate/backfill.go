@@ -120,9 +120,12 @@ func (s *session) backfill() error {
 
 func (s *session) copyTables(loads []*load) error {
 	copies := slices.DeleteFunc(slices.Clone(loads), (*load).isBacklog)
-	if err := s.countRows(copies); err != nil {
+	rows, err := s.sizeUp(copies)
+	if err != nil {
 		return err
 	}
+	stop := s.watchIndexes(rows)
+	defer stop()
 	var tables errgroup.Group
 	tables.SetLimit(s.options.Workers)
 	for _, l := range loads {
@@ -131,6 +134,8 @@ func (s *session) copyTables(loads []*load) error {
 	if err := tables.Wait(); err != nil || len(copies) == 0 {
 		return err
 	}
+	stop()
+	s.meter.foresee(func(f *forecast) { f.unindexed = 0 })
 	return s.analyzeParents()
 }
 
@@ -147,7 +152,7 @@ func (s *session) copyTable(relation uint32) error {
 		if i < 0 || t == nil || loads[i].Phase == phaseReplay {
 			return nil
 		}
-		if s.throttle.isPaused() && !loads[i].isBacklog() { // for which a drain may be waiting
+		if s.holds(loads[i]) {
 			if err := s.throttle.awaitResume(s.ctx); err != nil {
 				return err
 			}
@@ -158,7 +163,9 @@ func (s *session) copyTable(relation uint32) error {
 		if loads[i].Rewritten {
 			step[loads[i].Phase] = s.startAgain
 		}
-		err = s.check(step[loads[i].Phase](t, loads[i]))
+		if err = s.check(step[loads[i].Phase](t, loads[i])); errors.Is(err, errPaused) {
+			continue
+		}
 		if s.meter.noteStep(relation, "a step of the copy of "+t.Name, time.Since(began), err); passing(err) {
 			err = s.inTurn(func() error { s.outdated = true; return s.relay(nil) }) // which learns of the DDL
 		}
@@ -171,6 +178,9 @@ func (s *session) copyTable(relation uint32) error {
 		}
 	}
 }
+
+// holds says that the operator has paused a load. A drain may be waiting for a backlog.
+func (st *Stream) holds(l *load) bool { return st.throttle.isPaused() && !l.isBacklog() }
 
 func (s *session) startAgain(_ *table, l *load) error {
 	return s.write(fmt.Sprintf(`UPDATE cleave.loads SET generation = DEFAULT, phase = DEFAULT WHERE relation = %d AND generation = %d; `,
@@ -191,7 +201,7 @@ func (s *session) plan(t *table, l *load) error {
 		return err
 	}
 	unit := pages/math.MaxInt32 + 1
-	return s.write(t.open(t.target, "EXCLUSIVE") +
+	return s.write(t.take("EXCLUSIVE") +
 		s.emptying(t) + fmt.Sprintf(`SELECT cleave.forget_progress(%d); `, l.Relation) +
 		l.set(fmt.Sprintf(`phase = '%s', filenode = %d, chunk_pages = %d, chunks = %d, own_filenode = pg_relation_filenode(relation)`,
 			phaseRows, filenode, unit, max(pages/unit, 1))))
@@ -199,7 +209,7 @@ func (s *session) plan(t *table, l *load) error {
 
 // copyRows copies the chunks that are left, and then deletes the rows that changed meanwhile.
 func (s *session) copyRows(t *table, l *load) error {
-	if err := s.write(t.open(t.target, "EXCLUSIVE") + fmt.Sprintf(`SELECT cleave.suspend_indexes(%d); `, l.Relation)); err != nil {
+	if err := s.write(t.take("EXCLUSIVE") + fmt.Sprintf(`SELECT cleave.suspend_indexes(%d); `, l.Relation)); err != nil {
 		return err
 	}
 	if err := s.copyChunks(t, l); err != nil {
@@ -209,7 +219,7 @@ func (s *session) copyRows(t *table, l *load) error {
 		return err
 	}
 	s.options.at("backfill/rows-copied")
-	return s.writeYielding(l.Relation, t.openTarget()+s.inserting(t, t.settleUnindexed(s.throttle.width()-1))+l.set(`phase = '`+phaseIndexes+`'`))
+	return s.writeStep(l, t.openTarget()+s.inserting(t, t.settleUnindexed(s.throttle.width()-1))+l.set(`phase = '`+phaseIndexes+`'`))
 }
 
 // copyChunks cuts each chunk when its turn comes, to the size that the throttle then allows.
@@ -225,6 +235,8 @@ func (s *session) copyChunks(t *table, l *load) error {
 	if err != nil {
 		return err
 	}
+	noteCopied, endVacuums := s.vacuumBehind(t)
+	defer endVacuums()
 	chunks, failed := errgroup.WithContext(s.ctx)
 	for _, run := range l.left(copied) {
 		for run.Units > 0 {
@@ -236,12 +248,14 @@ func (s *session) copyChunks(t *table, l *load) error {
 			run = chunk{run.First + c.Units, run.Units - c.Units}
 			chunks.Go(func() error {
 				var copied int64
-				written, err := s.awaitRoom(failed, int64(c.Units)*l.ChunkPages*pageBytes)
+				bytes := int64(c.Units) * l.ChunkPages * pageBytes
+				written, err := s.awaitRoom(failed, bytes)
 				if err == nil {
 					defer written()
 					copied, err = s.copyChunk(t, l, c)
 				}
 				done(copied)
+				noteCopied(bytes)
 				return err
 			})
 		}
@@ -297,7 +311,7 @@ func (s *session) finishTable(t *table, l *load) error {
 	var builds errgroup.Group
 	builds.SetLimit(s.options.Workers)
 	for _, index := range indexes {
-		builds.Go(func() error { return s.check(s.buildIndex(t, index)) })
+		builds.Go(func() error { return s.check(s.buildIndex(t, l, index)) })
 	}
 	if err := builds.Wait(); err != nil {
 		return err
@@ -305,7 +319,7 @@ func (s *session) finishTable(t *table, l *load) error {
 	s.options.at("backfill/indexed")
 	if _, done := s.analyzed.Load(l.Generation); !done && !l.isBacklog() {
 		t = s.latest(t)
-		if err := s.writeYielding(l.Relation, t.open(t.target, "SHARE UPDATE EXCLUSIVE")+patiently+analyze(t.Name)); err != nil {
+		if err := s.writeStep(l, t.take("SHARE UPDATE EXCLUSIVE")+patiently+analyze(t.Name)); err != nil {
 			return err
 		}
 		s.analyzed.Store(l.Generation, true)
@@ -328,62 +342,6 @@ func (s *session) latest(t *table) *table { return cmp.Or(s.schema.Load().byTarg
 
 func (l *load) openIndexed(t *table) string {
 	return t.openTarget() + l.require() + fmt.Sprintf(`SELECT cleave.require_indexed(%d); `, l.Relation)
-}
-
-// buildIndex takes its turn, unless the index is large and its machine has no clients to disturb.
-func (s *session) buildIndex(t *table, index string) error {
-	var bytes int64
-	if err := s.from.pool.QueryRow(s.ctx, `SELECT coalesce(pg_relation_size(to_regclass($1)), 0)`, index).Scan(&bytes); err != nil {
-		return err
-	}
-	written, err := s.awaitRoom(s.ctx, bytes)
-	if err != nil {
-		return err
-	}
-	defer written()
-	if err := s.builds.Acquire(s.ctx, 1); err != nil {
-		return err
-	}
-	defer s.builds.Release(1)
-	spared := bytes > s.options.chunkBytes && s.from.host != s.to.host && !hasClients(s.ctx, s.target.Last())
-	done, err := s.throttle.admitUnless(s.ctx, spared)
-	if err != nil {
-		return err
-	}
-	defer done(0)
-	width := s.throttle.width()
-	if spared {
-		width = s.options.Workers
-	}
-	t = s.latest(t)
-	helpers := fmt.Sprintf(`SET LOCAL max_parallel_maintenance_workers = %d; `, (width-1)/2)
-	return s.writeYielding(t.target.OID, helpers+t.open(t.target, "SHARE")+patiently+
-		fmt.Sprintf(`SELECT cleave.rebuild_index(%s); SELECT cleave.note_whole(%[1]s::regclass, NULL); `, literal.Text(index)))
-}
-
-// countRows tells the meter how far the copy is, by the source's statistics.
-func (s *session) countRows(loads []*load) error {
-	var all, unfinished []uint32
-	tables := s.schema.Load()
-	for oid, t := range tables.bySource {
-		all = append(all, oid)
-		if slices.ContainsFunc(loads, func(l *load) bool { return l.Relation == t.target.OID }) {
-			unfinished = append(unfinished, oid)
-		}
-	}
-	var total, finished, chunked int64
-	if err := s.from.pool.QueryRow(s.ctx, `
-		SELECT coalesce(sum(rows), 0), coalesce(sum(rows) FILTER (WHERE oid <> ALL ($2)), 0)
-		FROM (SELECT oid, greatest(reltuples::bigint, pg_stat_get_live_tuples(oid)) AS rows FROM pg_class WHERE oid = ANY ($1)) t`,
-		all, unfinished).Scan(&total, &finished); err != nil {
-		return err
-	}
-	if err := s.to.pool.QueryRow(s.ctx, `SELECT coalesce(sum(rows), 0) FROM cleave.chunks JOIN cleave.loads USING (relation)
-		WHERE group_id = $1 AND phase IN ('rows', 'indexes')`, s.group).Scan(&chunked); err != nil {
-		return err
-	}
-	s.meter.setRows(finished+chunked, total)
-	return nil
 }
 
 // analyzeParents gives partitioned tables the statistics that autovacuum never gathers.

@@ -10,7 +10,7 @@ import (
 	"cleave/internal/pg/sqlstate"
 )
 
-// A batch has one position, at its end, so DDL that fails it undoes all its work. One that has lost too much time that way only parks its
+// A batch has one position, at its end, so DDL that fails it undoes all its work. One that has lost too much time that way, or is very large, only parks its
 // keys, which needs no table. Its tables are then where a copy is once its rows are in: the backfill deletes the stale rows, and the relay
 // reads them again. Both go in slices that commit by themselves, and the tables' loads keep verifications and flips out until the last.
 
@@ -19,8 +19,9 @@ const (
 	longSlice  = 1 << 15
 	shortSlice = 1 << 10 // where DDL has been met
 
-	backlogKeys  = 50_000 // that one batch reads again
-	mostHalvings = 8      // of a slice that DDL keeps interrupting
+	mostInTurn   = 1 << 20 // parked keys that the relay waits for
+	backlogKeys  = 50_000  // that one batch reads again
+	mostHalvings = 8       // of a slice that DDL keeps interrupting
 )
 
 var errBacklog = sqlstate.Errorf(sqlstate.Retry, "the relay is working off a backlog")
@@ -48,13 +49,17 @@ func (s *session) replayWidth() int {
 	return s.throttle.width()
 }
 
-// replayBudget is that, in keys.
+// replayBudget is that, in keys. The first few are a moment's work, and the operator's limit holds for the rest.
 func (s *session) replayBudget() int {
 	keys := replayKeys
 	if s.backlogs() > 0 {
 		keys = backlogKeys
 	}
-	return max(keys*s.replayWidth()/s.options.Workers>>s.setbacks.halvings, 1)
+	keys = max(keys*s.replayWidth()/s.options.Workers>>s.setbacks.halvings, 1)
+	if s.replayed <= replayKeys {
+		return keys
+	}
+	return s.throttle.allows(keys)
 }
 
 // setbacks is what DDL has cost the latest batches.
@@ -85,7 +90,7 @@ func (b *batch) parkAsBacklog(p piece) error {
 func (s *session) settleMost(t *table, l *load) error {
 	if t.keyless() { // its changes cancel each other out, so they cannot be sliced
 		t = s.latest(t)
-		return s.writeYielding(l.Relation, l.openIndexed(t)+s.inserting(t, t.settle(true)))
+		return s.writeStep(l, l.openIndexed(t)+s.inserting(t, t.settle(true)))
 	}
 	for before := math.MaxInt; ; {
 		var parked int
@@ -93,7 +98,7 @@ func (s *session) settleMost(t *table, l *load) error {
 		if err := s.to.pool.QueryRow(s.ctx, `SELECT count(*), coalesce((min(ctid)::text::point)[0], 0)::bigint, coalesce((max(ctid)::text::point)[0], 0)::bigint
 			FROM cleave.parked WHERE relation = $1`, l.Relation).Scan(&parked, &first, &last); err != nil {
 			return err
-		} else if parked < smallBatch || parked > before/2 {
+		} else if parked < smallBatch || parked > before/2 && parked < mostInTurn {
 			return nil
 		}
 		pages := int64(longSlice)
@@ -101,6 +106,9 @@ func (s *session) settleMost(t *table, l *load) error {
 			pages = shortSlice >> min(restarts, mostHalvings)
 		}
 		for page := first; page <= last; page += pages {
+			if s.holds(l) {
+				return errPaused
+			}
 			if err := s.settleSlice(s.latest(t), l, page, page+pages, min(parked/maxPieceKeys+1, s.options.Workers)); err != nil {
 				return err
 			}

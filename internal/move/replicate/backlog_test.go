@@ -96,6 +96,30 @@ func TestABacklogDrainsThoughDDLFailsEveryBatchThatWritesItsRows(t *testing.T) {
 	m.await("the end of the restarts", func() bool { return m.stream.Progress().Restarts == "" })
 }
 
+// The table with no key would show an entry that was parked twice, or not at all.
+func TestALargeBacklogHoldsNoSnapshotOfTheOwner(t *testing.T) {
+	m := newMove(t, stockSchema, stockRows)
+	m.options.mostEntries = 5000
+	m.follow()
+	m.stream.SetPaused(true)
+	open := pgtest.Connect(t, m.owner.dsn)
+	m.exec(open, `BEGIN; INSERT INTO history VALUES (-1)`)
+	m.pileUp(5001, 10_000)
+	reach, resume := m.stallAt("relay/outbox-read")
+	m.stream.SetPaused(false)
+	reach()
+	id := m.strings(open, `SELECT txid_current()::text`)[0]
+	m.exec(open, `COMMIT`)
+	m.write(`INSERT INTO history VALUES (-2)`)
+	reach, resumeNext := m.stallAt("relay/outbox-read")
+	resume()
+	reach()
+	require.Zero(t, m.number(m.system(m.owner),
+		`SELECT count(*) FROM pg_stat_activity WHERE application_name = 'cleave stream 1' AND backend_xmin::text::bigint <= `+id))
+	resumeNext()
+	m.requireSame()
+}
+
 func TestALockOnATableWithNoChangesHoldsNoBatchUp(t *testing.T) {
 	m := newMove(t, stockSchema, stockRows)
 	m.options.mayLose = time.Nanosecond

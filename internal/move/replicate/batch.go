@@ -244,7 +244,10 @@ func (b *batch) replay() error {
 		} else {
 			fmt.Fprintf(&b.ending, `DELETE FROM cleave.missing WHERE relation = %d AND n > %d AND n <= %d; `, l.Relation, from, l.replayed)
 		}
-		budget -= taken
+		if budget -= taken; b.replayed > replayKeys {
+			b.throttle.spend(taken)
+		}
+		b.replayed += taken
 		for some := range slices.Chunk(keys, len(keys)/b.width+1) {
 			if err := b.replace(piece{table: t, keys: some}); err != nil {
 				return err

@@ -1,12 +1,15 @@
 package replicate
 
 import (
+	"context"
 	"fmt"
+	"sync"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
+	"cleave/internal/base/sleep"
 	"cleave/internal/testkit/pgtest"
 )
 
@@ -52,6 +55,8 @@ func BenchmarkBackfillUnderWrites(b *testing.B) {
 		defer m.watchMost(b, "longest-snapshot-s", `SELECT coalesce(max(extract(epoch FROM now() - coalesce(xact_start, query_start))), 0)
 			FROM pg_stat_activity WHERE backend_xmin IS NOT NULL AND backend_type IN ('client backend', 'walsender')`)()
 		watch := m.stopwatch()
+		judgeForecast := func() {}
+		m.at("backfill/chunk-read", func() { judgeForecast = m.watchForecast(b) })
 		e.copy(m, true)
 		watch.mark()()
 		reached("caught-up")
@@ -59,6 +64,7 @@ func BenchmarkBackfillUnderWrites(b *testing.B) {
 			b.ReportMetric(seconds(m.requireVerified), "s-to-verify")
 			b.ReportMetric(processMB(), "MB")
 		}
+		judgeForecast()
 		stopLoad()
 		if watch.mark()(); m.running == nil { // native replication can be checked only at rest, and may use every core for it
 			b.ReportMetric(seconds(m.requireSameSum), "s-to-verify")
@@ -66,6 +72,28 @@ func BenchmarkBackfillUnderWrites(b *testing.B) {
 		m.exec(m.inside(m.follower), `VACUUM items`) // which autovacuum would do sooner or later
 		b.ReportMetric((m.number(m.follower.app, position)-logged)/size, "WAL/table")
 	})
+}
+
+// watchForecast reports the time left that the stream has given, over the true one, when the function that it returns is called.
+func (m *move) watchForecast(b *testing.B) (end func()) {
+	ctx, cancel := context.WithCancel(b.Context())
+	var times []time.Time
+	var left []time.Duration
+	var watching sync.WaitGroup
+	watching.Go(func() {
+		for sleep.For(ctx, 100*time.Millisecond) {
+			times, left = append(times, time.Now()), append(left, m.stream.Progress().Left)
+		}
+	})
+	return func() {
+		cancel()
+		watching.Wait()
+		for _, percent := range []int{25, 50, 75} {
+			if i := len(times) * percent / 100; i > 0 {
+				b.ReportMetric(float64(left[i])/float64(time.Since(times[i])), fmt.Sprint("forecast-at-", percent))
+			}
+		}
+	}
 }
 
 // BenchmarkDrainOfWideRows times the drains that a flip would measure, under updates, deletes and changes of key on rows with a second unique key.

@@ -64,5 +64,6 @@ func passing(err error) bool {
 var (
 	errAbandoned      = sqlstate.Errorf(sqlstate.Retry, "nobody waits for the drain any longer")
 	errYielded        = sqlstate.Errorf(sqlstate.Retry, "the copy gave way to a schema change")
+	errPaused         = sqlstate.Errorf(sqlstate.Retry, "the move is paused")
 	errRowFailedCheck = sqlstate.Errorf(sqlstate.Retry, "a row is older than one of its table's checks")
 )

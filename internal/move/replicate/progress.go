@@ -19,6 +19,9 @@ type Progress struct {
 	RowsTotal     int64   // an estimate
 	RowsPerSecond float64 // the backfill's, of late
 
+	Done float64       // the part of the copy, the indexes and their verification together
+	Left time.Duration // for those; zero if it is unknown
+
 	// Lag is the age of the last snapshot that the target has in full. It grows whenever the relay does not finish a
 	// batch, whatever the reason.
 	Lag time.Duration
@@ -68,6 +71,7 @@ type meter struct {
 	took          time.Duration
 	relay, copier Streak
 	cramped       string // why the copy waits for room
+	forecast      forecast
 }
 
 func (m *meter) read() Progress {
@@ -82,6 +86,10 @@ func (m *meter) read() Progress {
 		p.RowsTotal = m.rows
 	} else if len(m.history) > 0 {
 		p.RowsPerSecond = float64(m.rows-m.history[0].rows) / time.Since(m.history[0].at).Seconds()
+	}
+	if p.RowsTotal > 0 {
+		p.Done = m.forecast.done(float64(p.RowsCopied)/float64(p.RowsTotal), p.RowsTotal)
+		p.Left = m.forecast.left(p.Done)
 	}
 	if !m.caughtUp.IsZero() {
 		p.Lag = time.Since(m.caughtUp)
@@ -158,10 +166,11 @@ func (m *meter) noteCramped(why string) {
 	m.cramped = why
 }
 
-func (m *meter) setRows(rows, total int64) {
+func (m *meter) setRows(rows, total int64, whole forecast) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	m.rows, m.total, m.history = rows, total, []rowCount{{time.Now(), rows}}
+	m.forecast = whole
 }
 
 func (m *meter) addCopied(rows int64) {

@@ -33,7 +33,7 @@ func (s *session) relayLoop() {
 			if s.throttle.isPaused() && s.verifications.Load() == 0 { // whose outbox must not be dropped as unread
 				return nil
 			}
-			if pause = batchEvery - time.Since(s.batched); pause > 0 && !s.outdated && !s.replaying() {
+			if pause = batchEvery - time.Since(s.batched); pause > 0 && !s.outdated && (!s.replaying() || s.replayBudget() == 0) {
 				return nil
 			}
 			pause = 0
@@ -86,7 +86,7 @@ func (s *session) trim() error {
 }
 
 // relay runs one batch, in the caller's turn. If there is a then, the batch's snapshot is made durable even if it shows
-// nothing new, and then is called while the target equals it and it can still be imported.
+// nothing new, and then is called before it is given up.
 func (s *session) relay(then func(*batch) error) (err error) {
 	began := s.meter.beginBatch()
 	s.batched = began
@@ -110,7 +110,7 @@ func (s *session) relay(then func(*batch) error) (err error) {
 		var syncing errgroup.Group
 		syncing.Go(func() error { return store.Sync(s.ctx, s.from.pool) })
 		if b.durable = syncing.Wait; work {
-			b.parksAll = s.setbacks.lost > s.options.mayLose && b.entries >= smallBatch
+			b.parksAll = b.entries > s.options.mostEntries || s.setbacks.lost > s.options.mayLose && b.entries >= smallBatch
 			err = s.check(b.apply())
 			s.setbacks.note(time.Since(began), err)
 		}
@@ -126,6 +126,7 @@ func (s *session) relay(then func(*batch) error) (err error) {
 	}
 	if len(s.loads) == 0 {
 		s.lenient.Store(false)
+		s.replayed = 0
 	}
 	s.meter.endBatch(began, b.keys, len(s.loads) == s.backlogs(), s.backlogs() > 0)
 	if then != nil {
@@ -153,7 +154,7 @@ func (s *session) beginBatch(checkTarget bool) (b *batch, changes bool, err erro
 	if b.entries, err = strconv.ParseInt(row[3], 10, 64); err != nil {
 		return nil, false, err
 	}
-	if b.reloads, err = parseOIDs(row[4]); err != nil {
+	if b.reloads, err = parseNumbers(row[4]); err != nil {
 		return nil, false, err
 	}
 	if b.snapshot.precedes(s.applied) {
@@ -181,10 +182,11 @@ func (s *session) targetStamp() (string, error) {
 	return row[0], nil
 }
 
-func (s *session) requireCopied(*batch) error {
+// requireCopied fails unless the target equals the batch's snapshot, and that can still be imported.
+func (s *session) requireCopied(b *batch) error {
 	if len(s.loads) > s.backlogs() {
 		return ErrCopying
-	} else if len(s.loads) > 0 {
+	} else if len(s.loads) > 0 || b.parksAll {
 		return errBacklog
 	}
 	return nil

@@ -21,14 +21,14 @@ import (
 type session struct {
 	*Stream
 	ctx      context.Context
+	life     context.Context // the stream's
 	fail     context.CancelCauseFunc
 	from, to *side
 	term     int64
 	schema   atomic.Pointer[schema]
 	lenient  atomic.Bool   // a row has failed a check, which may be one that is NOT VALID
 	wake     chan struct{} // tells the backfill that there is a new load
-	yields   yieldCounts
-	analyzed sync.Map // the generations of the loads that have their statistics
+	analyzed sync.Map      // the generations of the loads that have their statistics
 	room     room
 	builds   *semaphore.Weighted // of indexes
 
@@ -38,6 +38,7 @@ type session struct {
 	batched  time.Time        // when the last batch began
 	loads    map[uint32]*load // by the target's OID; nil when they must be read again
 	weight   int              // of the last batch's rows, in keys
+	replayed int              // keys that have been read again, since there were none to
 	setbacks setbacks
 	outdated bool // the last batch failed, so the schema must be read again
 }
@@ -53,11 +54,16 @@ type side struct {
 
 func (s *session) sides() [2]*side { return [2]*side{s.from, s.to} }
 
-// connect starts a new term.
-func (st *Stream) connect(ctx context.Context) (_ *session, err error) {
-	s := &session{Stream: st, turn: make(chan struct{}, 1), wake: make(chan struct{}, 1), outdated: true}
+func (st *Stream) newSession(ctx context.Context) *session {
+	s := &session{Stream: st, life: ctx, turn: make(chan struct{}, 1), wake: make(chan struct{}, 1), outdated: true}
 	s.builds = semaphore.NewWeighted(int64(st.options.Workers))
 	s.ctx, s.fail = context.WithCancelCause(ctx)
+	return s
+}
+
+// connect starts a new term.
+func (st *Stream) connect(ctx context.Context) (_ *session, err error) {
+	s := st.newSession(ctx)
 	defer func() {
 		if err != nil {
 			s.close(err)
@@ -78,7 +84,7 @@ func (st *Stream) connect(ctx context.Context) (_ *session, err error) {
 	}
 	// Earlier terms can commit nothing now, but a paused mover would keep its snapshots and row locks.
 	for _, d := range []*side{s.from, s.to} {
-		if _, err = d.lead.Exec(s.ctx, endOthersSQL, s.applicationName()); err != nil {
+		if _, err = d.lead.Exec(s.ctx, endOthersSQL+` AND pid <> ALL ($2)`, s.applicationName(), st.builders.backends(d == s.to)); err != nil {
 			return nil, err
 		}
 	}

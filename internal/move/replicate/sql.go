@@ -24,6 +24,11 @@ func (t *table) open(in end, mode string) string {
 	return fmt.Sprintf(`SET LOCAL lock_timeout = '1s'; SELECT cleave.open_table(%d, %d, '%s', %t); `, in.OID, in.Version, mode, t.Confined)
 }
 
+// take is open in the target, in a mode that shuts autovacuum out. That gives way only to a waiter that has checked for deadlocks.
+func (t *table) take(mode string) string {
+	return `SET LOCAL deadlock_timeout = '20ms'; ` + t.open(t.target, mode) + `SET LOCAL deadlock_timeout TO DEFAULT; `
+}
+
 func (t *table) openSource() string {
 	return t.open(t.source, "ACCESS SHARE") + `SET LOCAL lock_timeout = '100ms'; `
 }
@@ -209,7 +214,7 @@ func (t *table) settleSome(indexed bool, which string) string {
 }
 
 // settleUnindexed is settle for a table whose indexes are suspended, which takes a scan of all its rows. No DELETE has parallel workers,
-// so a query finds the rows first.
+// so a query finds the rows first. They may be more than an array holds.
 func (t *table) settleUnindexed(helpers int) string {
 	if t.keyless() || t.Confined || helpers == 0 {
 		return t.settle(false)
@@ -217,9 +222,10 @@ func (t *table) settleUnindexed(helpers int) string {
 	return byScan + fmt.Sprintf(`WITH taken AS (DELETE FROM cleave.parked WHERE relation = %[1]d RETURNING key)
 		INSERT INTO cleave.missing (relation, key) SELECT %[1]d, key FROM taken GROUP BY key ORDER BY length(key), key;
 		SET LOCAL max_parallel_workers_per_gather = %[2]d; SET LOCAL parallel_tuple_cost = 0; SET LOCAL enable_mergejoin = off;
-		SELECT cleave.temporary_ddl(%[3]s); SET LOCAL enable_seqscan = off; %[4]s`,
+		SELECT cleave.temporary_ddl(%[3]s); SET LOCAL enable_hashjoin = off; SET LOCAL enable_nestloop = on;
+		DELETE FROM ONLY %[4]s t USING (SELECT place FROM pg_temp.cleave_stale ORDER BY place) stale WHERE t.ctid = stale.place; `,
 		t.target.OID, helpers,
 		literal.Text(fmt.Sprintf(`CREATE TEMP TABLE cleave_stale ON COMMIT DROP AS SELECT t.ctid AS place FROM ONLY %s t WHERE %s`,
 			t.Name, t.keyInByScan(fmt.Sprintf(`(SELECT key FROM cleave.missing WHERE relation = %d)`, t.target.OID)))),
-		t.delete(`t.ctid = ANY (ARRAY(TABLE pg_temp.cleave_stale))`))
+		t.Name)
 }

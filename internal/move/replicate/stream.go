@@ -28,6 +28,7 @@ type Options struct {
 	windowKeys  int                // that the relay merges in memory
 	rotateBytes int64              // of outbox in one slot
 	mayLose     time.Duration      // to DDL, before a batch is relayed in slices
+	mostEntries int64              // of a batch that is not, since it holds one snapshot of the owner
 	label       string             // ends the name of each connection
 	at          func(point string) // called at the dangerous moments
 }
@@ -42,6 +43,8 @@ type Stream struct {
 	meter          meter
 	throttle       *throttle
 	verifications  atomic.Int32 // under way
+	yields         yieldCounts
+	builders       builders
 
 	mu      sync.Mutex
 	session *session      // nil between sessions
@@ -56,6 +59,7 @@ func New(group int, source, target *store.Store, o Options) *Stream {
 	o.windowKeys = cmp.Or(o.windowKeys, 400_000)
 	o.rotateBytes = cmp.Or(o.rotateBytes, 256<<10)
 	o.mayLose = cmp.Or(o.mayLose, time.Second)
+	o.mostEntries = cmp.Or(o.mostEntries, 4<<20)
 	if o.at == nil {
 		o.at = crashpoint.Hit
 	}
@@ -148,15 +152,27 @@ func (st *Stream) Drain(ctx context.Context) error {
 }
 
 // SetPaused stops or resumes the copy and the relay. The outbox grows meanwhile, except during a verification.
-func (st *Stream) SetPaused(paused bool) { st.throttle.setPaused(paused) }
+func (st *Stream) SetPaused(paused bool) {
+	if paused != st.throttle.isPaused() {
+		st.meter.foresee((*forecast).restart)
+	}
+	st.throttle.setPaused(paused)
+}
 
-// SetLimit caps the rows that the backfill copies in a second. With 0 there is only the adaptive throttle.
-func (st *Stream) SetLimit(rowsPerSecond int) { st.throttle.setLimit(rowsPerSecond) }
+// SetLimit caps the rows that are copied, read again or verified in a second, and builds one index at a time. With 0 there is only the adaptive throttle.
+func (st *Stream) SetLimit(rowsPerSecond int) {
+	if rowsPerSecond != st.throttle.rowsPerSecond() {
+		st.meter.foresee((*forecast).restart)
+	}
+	st.throttle.setLimit(rowsPerSecond)
+}
 
 // Progress returns the latest figures. It does not wait.
 func (st *Stream) Progress() Progress {
 	p := st.meter.read()
-	p.Paused = st.throttle.isPaused()
+	if p.Paused = st.throttle.isPaused(); p.Paused {
+		p.Left = 0
+	}
 	return p
 }
 

@@ -52,7 +52,11 @@ func (v *verifier) compareRows(ctx context.Context, relation uint32) (*finding, 
 		if err != nil {
 			return nil, err
 		} else if w == nil {
-			return v.compareSpan(ctx, span{relation: relation})
+			f, err := v.compareSpan(ctx, span{relation: relation})
+			if err == nil {
+				v.meter.addVerified(f.rows)
+			}
+			return f, err
 		}
 		if err := w.run(ctx); !errors.Is(err, errRefiled) {
 			return w.finding, err
@@ -91,6 +95,7 @@ func (w *sweep) run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	w.meter.addVerified(from.rows)
 	tasks, ctx := errgroup.WithContext(ctx)
 	var runs [2]chan chan []byte
 	for side := range runs {
@@ -205,7 +210,13 @@ func (w *sweep) pair(ctx context.Context, at mark, runs [2]chan chan []byte, str
 		}
 		p.add(side, rows)
 		if at.pages[side] += w.step; side == 0 {
-			at.rows += int64(len(rows) / hashedRowBytes)
+			n := len(rows) / hashedRowBytes
+			at.rows += int64(n)
+			w.meter.addVerified(int64(n))
+			w.throttle.spend(n)
+			if err := w.throttle.awaitLimit(ctx); err != nil {
+				return err
+			}
 		}
 		if at.pages[side]-due.pages[side] >= wait || p.waiting(side) > mostWaiting {
 			if err := giveUp(due); err != nil {

@@ -1,6 +1,7 @@
 package replicate
 
 import (
+	"cmp"
 	"context"
 	"math"
 	"sync"
@@ -60,10 +61,20 @@ func (t *throttle) isPaused() bool {
 	return t.paused
 }
 
+// rowsPerSecond is the limit, or 0.
+func (t *throttle) rowsPerSecond() int {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	return t.limit
+}
+
 // width is how many processes a piece of work may use that cannot be held back once it has begun.
 func (t *throttle) width() int {
 	t.mu.Lock()
 	defer t.mu.Unlock()
+	if t.limit > 0 {
+		return 1
+	}
 	return max(int(t.share), 1)
 }
 
@@ -145,6 +156,32 @@ func (t *throttle) admit(ctx context.Context) (done func(rows int64), err error)
 			}
 		})
 	}, err
+}
+
+// spend counts against the limit some rows that were no chunk.
+func (t *throttle) spend(rows int) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	if t.limit > 0 {
+		t.notBefore = later(t.notBefore, time.Now()).Add(time.Duration(rows) * time.Second / time.Duration(t.limit))
+	}
+}
+
+// overspent says that the limit allows no more rows for now. It needs mu.
+func (t *throttle) overspent() bool { return t.limit > 0 && time.Now().Before(t.notBefore) }
+
+func (t *throttle) awaitLimit(ctx context.Context) error {
+	return t.await(ctx, func() bool { return !t.overspent() })
+}
+
+// allows cuts some rows down to what the limit lets go now.
+func (t *throttle) allows(rows int) int {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	if t.overspent() {
+		return 0
+	}
+	return min(rows, cmp.Or(t.limit, rows))
 }
 
 // admitUnless is admit, but work that is spared waits only while the throttle is paused.

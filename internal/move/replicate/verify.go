@@ -113,6 +113,11 @@ func (st *Stream) verify(ctx context.Context, what Verification, everything bool
 	if err != nil {
 		return nil, err
 	}
+	if everything {
+		if err := st.during(ctx, (*session).beginVerifying); err != nil {
+			return nil, err
+		}
+	}
 	v := &verifier{Stream: st, Verification: what, doubted: heeded(doubted), pace: newThrottle(), sweeps: semaphore.NewWeighted(sweepsAtOnce)}
 	defer st.govern(ctx, v.pace)()
 	workers, working := errgroup.WithContext(ctx)
@@ -278,7 +283,10 @@ func (s *session) compare(sp span, mayInsist bool) (*finding, error) {
 				if f.table = b.tables.bySource[sp.relation]; f.table == nil {
 					return nil
 				}
-				return cmp.Or(s.requireCopied(b), exec(s.ctx, source, beginAt(b.exported)+plan+f.table.openSource()),
+				if err := s.requireCopied(b); err != nil {
+					return err
+				}
+				return cmp.Or(exec(s.ctx, source, beginAt(b.exported)+plan+f.table.openSource()),
 					exec(s.ctx, target, beginReading+plan+s.insisting(f.table.target.OID, mayInsist)+f.table.open(f.table.target, "ACCESS SHARE")))
 			})
 		})

@@ -6,14 +6,22 @@ import (
 	"time"
 
 	"github.com/jackc/pgx/v5"
+	"github.com/jackc/pgx/v5/pgxpool"
 )
 
 // yielding runs long statements on a table, known by its OID in the target. DDL that waits for one holds its lock in the source meanwhile, or waits for it
 // there, and the application queues behind it. So they are cancelled as soon as anything but a mover waits for them.
 func (s *session) yielding(in *side, conn *pgx.Conn, table uint32, statements func() error) error {
+	return s.yieldingOr(never, in, conn, table, statements)
+}
+
+func never() bool { return false }
+
+// yieldingOr also cancels them once they are paused.
+func (s *session) yieldingOr(paused func() bool, in *side, conn *pgx.Conn, table uint32, statements func() error) error {
 	done := make(chan struct{})
 	var watching sync.WaitGroup
-	yielded, backend := false, conn.PgConn().PID()
+	yielded, held, backend := false, false, conn.PgConn().PID()
 	watching.Go(func() {
 		for !yielded {
 			select {
@@ -21,18 +29,22 @@ func (s *session) yielding(in *side, conn *pgx.Conn, table uint32, statements fu
 				return
 			case <-time.After(25 * time.Millisecond):
 			}
-			_ = s.check(in.pool.QueryRow(s.ctx, `SELECT cleave.yield_to_ddl($1)`, backend).Scan(&yielded))
+			held = paused()
+			_ = s.check(in.pool.QueryRow(s.ctx, `SELECT CASE WHEN $2 THEN pg_cancel_backend($1) ELSE cleave.yield_to_ddl($1) END`, backend, held).Scan(&yielded))
 		}
 	})
 	err := statements()
 	close(done)
 	watching.Wait()
-	if yielded {
-		s.yields.add(table, 1)
-		hangUp(conn) // the cancel may still be on its way
-		return errYielded
+	if !yielded {
+		return err
 	}
-	return err
+	hangUp(conn) // the cancel may still be on its way
+	if held {
+		return errPaused
+	}
+	s.yields.add(table, 1)
+	return errYielded
 }
 
 // A table's copy or verification gives way to DDL this often. From then on DDL waits for its long statements, before it takes any lock.
@@ -70,14 +82,20 @@ func (y *yieldCounts) add(table uint32, n int) (total int) {
 
 // writeYielding is write for long statements on one of the target's tables.
 func (s *session) writeYielding(table uint32, sql string) error {
-	conn, err := s.to.pool.Acquire(s.ctx)
-	if err != nil {
+	return s.to.pool.AcquireFunc(s.ctx, func(c *pgxpool.Conn) error { return s.writeLong(s.to, c.Conn(), table, never, sql, s.commit()) })
+}
+
+// writeStep is writeYielding for a step of a load, which a pause cancels too.
+func (s *session) writeStep(l *load, sql string) error {
+	return s.to.pool.AcquireFunc(s.ctx, func(c *pgxpool.Conn) error {
+		return s.writeLong(s.to, c.Conn(), l.Relation, func() bool { return s.holds(l) }, sql, s.commit())
+	})
+}
+
+// writeLong does not watch the commit: cancelling its wait for the standbys would pass for success.
+func (s *session) writeLong(watcher *side, conn *pgx.Conn, table uint32, paused func() bool, sql, commit string) error {
+	if err := s.yieldingOr(paused, watcher, conn, table, func() error { return exec(s.ctx, conn, `BEGIN; `+s.insisting(table, true)+sql) }); err != nil {
 		return err
 	}
-	defer conn.Release()
-	// The commit is not watched: cancelling its wait for the standbys would pass for success.
-	if err := s.yielding(s.to, conn.Conn(), table, func() error { return exec(s.ctx, conn.Conn(), `BEGIN; `+s.insisting(table, true)+sql) }); err != nil {
-		return err
-	}
-	return exec(s.ctx, conn.Conn(), s.commit())
+	return exec(s.ctx, conn, commit)
 }

@@ -226,7 +226,7 @@ func abortCommand(a *app) *cobra.Command {
 func pauseCommand(a *app) *cobra.Command {
 	cmd := &cobra.Command{Use: "pause GROUP", Short: "Pause a group's move", Args: cobra.ExactArgs(1)}
 	return a.order(cmd, func(ctx context.Context, c *mover.Client, args []string) (*answer, error) {
-		return pace(ctx, c, args[0], func(j *mover.Job) { j.Paused = true })
+		return pace(ctx, c, args[0], (*mover.Job).Pause)
 	})
 }
 

@@ -51,13 +51,15 @@ func (c clearing) Write(text []byte) (int, error) {
 
 func progressText(job mover.Job, p mover.Progress) string {
 	var parts []string
-	if job.Stage == mover.Moving && !p.Copied && p.RowsTotal > 0 {
+	if job.Stage == mover.Moving && (!p.Copied || job.Verdict == nil) && p.RowsTotal > 0 {
 		const cells = 20
 		full := int(p.Fraction() * cells)
-		parts = append(parts, fmt.Sprintf("copying [%s%s] %d of about %d rows, %.0f/s",
-			strings.Repeat("#", full), strings.Repeat(".", cells-full), p.RowsCopied, p.RowsTotal, p.RowsPerSecond))
-		if left := float64(p.RowsTotal - p.RowsCopied); left > 0 && p.RowsPerSecond > 0 {
-			parts = append(parts, fmt.Sprintf("%v left", time.Duration(left/p.RowsPerSecond+1)*time.Second))
+		parts = append(parts, fmt.Sprintf("[%s%s] %.0f%%", strings.Repeat("#", full), strings.Repeat(".", cells-full), 100*p.Fraction()))
+		if p.SecondsLeft > 0 {
+			parts = append(parts, fmt.Sprintf("%v left", time.Duration(p.SecondsLeft)*time.Second))
+		}
+		if !p.Copied && p.Detail == "" {
+			parts = append(parts, fmt.Sprintf("copying %d of about %d rows, %.0f/s", p.RowsCopied, p.RowsTotal, p.RowsPerSecond))
 		}
 	}
 	if p.Detail != "" {

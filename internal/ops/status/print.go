@@ -7,6 +7,7 @@ import (
 	"slices"
 	"strings"
 	"text/tabwriter"
+	"time"
 
 	"cleave/internal/move/mover"
 	"cleave/internal/node"
@@ -59,6 +60,9 @@ func printGroup(w io.Writer, g mover.GroupStatus) {
 	phase, lag := g.Phase, "-"
 	if g.Progress > 0 && g.Progress < 1 {
 		phase += fmt.Sprintf(" %.0f%%", 100*g.Progress)
+	}
+	if g.SecondsLeft > 0 {
+		phase += fmt.Sprintf(", %v left", time.Duration(g.SecondsLeft)*time.Second)
 	}
 	if g.Paused {
 		phase += " (paused)"

@@ -54,7 +54,9 @@ CREATE FUNCTION cleave.act_as_relay() RETURNS void LANGUAGE sql AS $$
             ('array_nulls', 'on'), ('xmloption', 'content'), ('standard_conforming_strings', 'on'),
             ('client_encoding', pg_catalog.getdatabaseencoding()), -- no conversion gives every character back
             ('default_transaction_read_only', 'off'), ('random_page_cost', '1'), ('work_mem', '64MB'), ('maintenance_work_mem', '256MB'),
-            ('max_parallel_workers_per_gather', '0')) s
+            ('max_parallel_workers_per_gather', '0')
+        UNION ALL -- an index is logged as whole pages, and so is the first change to a page after each checkpoint
+        SELECT name, 'lz4' FROM pg_catalog.pg_settings WHERE name = 'wal_compression' AND setting = 'off' AND 'lz4' = ANY (enumvals)) s
 $$;
 
 -- Returns the store's epoch, which stays until the transaction ends.
