@@ -277,7 +277,7 @@ func (s *session) copyChunk(t *table, l *load, c chunk) (rows int64, err error) 
 			return exec(s.ctx, target, l.require()) // fails, and so stops the other chunks
 		}
 		s.options.at("backfill/chunk-snapshot")
-		piped, err := s.pipe(source, t.copyOut(l.pages(c)), target, `BEGIN; `+t.openTarget()+s.inserting(t, t.copyIn()))
+		piped, _, err := s.pipe(source, t.copyOut(l.pages(c)), target, `BEGIN; `+t.openTarget()+s.inserting(t, t.copyIn()))
 		if err != nil {
 			return err
 		}

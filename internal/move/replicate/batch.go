@@ -32,6 +32,7 @@ type batch struct {
 	entries  int64    // in the outbox
 	keys     int
 	parksAll bool         // see backlog.go
+	awaited  bool         // as by a flip
 	width    int          // how many workers it may have
 	durable  func() error // waits until no failover can change what the snapshot shows
 
@@ -41,6 +42,7 @@ type batch struct {
 	cleared    map[uint32]*table // the tables whose rows are deleted and not yet inserted
 	spilled    []*table          // the keyless tables whose changes wait in cleave.parked
 	backlogged map[*table]bool   // the tables whose changes are parked only because all are
+	updated    map[*table]bool   // see inplace.go
 	ending     strings.Builder   // statements for the end of the lead transaction
 	loadsMoved bool
 }
@@ -55,7 +57,7 @@ func (b *batch) apply() error {
 			}
 		}
 	}
-	b.cleared, b.backlogged = map[uint32]*table{}, map[*table]bool{}
+	b.cleared, b.backlogged, b.updated = map[uint32]*table{}, map[*table]bool{}, map[*table]bool{}
 	if err := b.eachWindow(tables, b.route); err != nil {
 		return err
 	}
@@ -135,6 +137,8 @@ func (b *batch) route(p piece) error {
 			b.spilled = append(b.spilled, t)
 		}
 		return b.park(p)
+	case b.inPlace(p):
+		b.update(p)
 	case t.collides() && !p.whole:
 		// Two rows that swap a unique value may be in different pieces, so all the old rows go first.
 		b.cleared[t.source.OID] = t
@@ -171,11 +175,9 @@ func (b *batch) replaceTogether(pieces []piece) {
 			out.WriteString(t.openSource() + t.copyOut(among))
 			in.WriteString(t.openTarget() + t.asOwner(t.target, t.delete(among)) + b.inserting(t, t.copyIn()))
 		}
-		piped, err := b.pipe(source, beginAt(b.exported)+byIndex+out.String()+`COMMIT`, target, beginPiece+in.String()+b.commit())
+		piped, _, err := b.pipe(source, beginAt(b.exported)+byIndex+out.String()+`COMMIT`, target, beginPiece+in.String()+b.commit())
 		for i, c := range piped {
-			if c.rows > 0 {
-				pieces[i].table.rowBytes.Store(c.bytes / c.rows)
-			}
+			pieces[i].table.noteSize(c)
 		}
 		return err
 	})
@@ -212,7 +214,7 @@ func (b *batch) reload(t *table) error {
 		return nil
 	}
 	return b.withPair(func(source, _ *pgx.Conn) error {
-		_, err := b.pipe(source, beginAt(b.exported)+t.openSource()+t.copyOut("true"),
+		_, _, err := b.pipe(source, beginAt(b.exported)+t.openSource()+t.copyOut("true"),
 			b.to.lead, t.openTarget()+b.emptying(t)+b.inserting(t, t.copyIn()))
 		return err
 	})

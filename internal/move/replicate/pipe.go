@@ -18,13 +18,21 @@ type copySize struct{ rows, bytes int64 }
 
 // pipe sends one message to each store, and feeds each COPY in the target's from the matching one in the source's. It
 // waits for no reply in between, so many tables cost one round trip. If the source fails, so does the target, which
-// drops whatever follows an error. It returns what each COPY has carried.
-func (s *session) pipe(source *pgx.Conn, out string, target *pgx.Conn, in string) (copies []copySize, err error) {
+// drops whatever follows an error. It returns what each COPY has carried, and the rows of the target's INSERTs.
+func (s *session) pipe(source *pgx.Conn, out string, target *pgx.Conn, in string) (copies []copySize, inserted int64, err error) {
 	var next copySize
 	from, to := &sender{conn: source.PgConn().Conn()}, &sender{conn: target.PgConn().Conn()}
 	defer context.AfterFunc(s.ctx, func() { _, _ = from.conn.Close(), to.conn.Close() })()
 	var applying errgroup.Group
-	applying.Go(func() error { return receive(target.PgConn(), func(pgproto3.BackendMessage) {}) })
+	applying.Go(func() error {
+		return receive(target.PgConn(), func(m pgproto3.BackendMessage) {
+			if done, ok := m.(*pgproto3.CommandComplete); ok {
+				if tag := pgconn.NewCommandTag(string(done.CommandTag)); tag.Insert() {
+					inserted += tag.RowsAffected()
+				}
+			}
+		})
+	})
 	from.send(&pgproto3.Query{String: out})
 	to.send(&pgproto3.Query{String: in})
 	readErr := receive(source.PgConn(), func(m pgproto3.BackendMessage) {
@@ -46,7 +54,8 @@ func (s *session) pipe(source *pgx.Conn, out string, target *pgx.Conn, in string
 	if readErr != nil {
 		to.send(&pgproto3.CopyFail{Message: "the source failed"})
 	}
-	return copies, cmp.Or(readErr, s.check(applying.Wait()), s.ctx.Err())
+	err = cmp.Or(readErr, s.check(applying.Wait()), s.ctx.Err())
+	return copies, inserted, err
 }
 
 // sender writes to a connection that another goroutine may be reading. After a failure it hangs up, which that one sees.

@@ -103,7 +103,7 @@ func (s *session) relay(then func(*batch) error) (err error) {
 	if b.width = s.options.Workers; then == nil && max(b.entries, int64(s.weight)) < smallBatch && (!s.replaying() || s.replayWidth() <= smallWorkers) {
 		b.width = min(b.width, smallWorkers)
 	}
-	s.weight = 0
+	s.weight, b.awaited = 0, then != nil
 	if work := changes || s.replaying(); work || then != nil {
 		// A failover could otherwise drop commits that the snapshot shows, and give their ids to others. The outbox is
 		// read meanwhile.

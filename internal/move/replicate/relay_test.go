@@ -46,6 +46,23 @@ func (m *move) churn() (stop func()) {
 	return stop
 }
 
+func TestManyUpdatesGoInPlaceUntilRowsSwapAUniqueValue(t *testing.T) {
+	m := newMove(t, `CREATE TYPE mood AS ENUM ('a', 'b'); CREATE DOMAIN short AS varchar(9);
+		CREATE TABLE t (k text COLLATE "POSIX", n int, u int UNIQUE, m mood, s short, twice int GENERATED ALWAYS AS (u * 2) STORED, PRIMARY KEY (k, n))`,
+		`INSERT INTO t SELECT 'k' || i, i, i, 'a' FROM generate_series(1, 3000) i`)
+	m.follow()
+	follower := m.inside(m.follower)
+	relayed := func(sql, sign string) {
+		m.write(sql)
+		m.await("the relay", func() bool { return m.number(follower, `SELECT count(*) FROM t WHERE s = '`+sign+`'`) > 2000 })
+		m.requireSame()
+	}
+	updates := func() float64 { return m.number(follower, `pg_stat_get_tuples_updated('t'::regclass)`) }
+	relayed(`UPDATE t SET m = 'b', s = 'first', u = -u; UPDATE t SET n = -n WHERE n % 9 = 0; DELETE FROM t WHERE n % 10 = 0`, "first")
+	m.await("the updates to be counted", func() bool { return updates() > 2000 })
+	relayed(`UPDATE t SET u = -u; UPDATE t SET u = u - 3002, s = 'second'`, "second")
+}
+
 func TestLateCommitsAreNotSkipped(t *testing.T) {
 	m := newMove(t, stockSchema, stockRows)
 	m.follow()

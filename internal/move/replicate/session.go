@@ -32,6 +32,8 @@ type session struct {
 	room     room
 	builds   *semaphore.Weighted // of indexes
 
+	replaceUntil sync.Map // the time until which each of the target's tables is not updated in place
+
 	// Whoever holds the turn runs a batch, or changes what batches do. It guards the lead connections and the rest.
 	turn     chan struct{}
 	applied  snapshot

@@ -22,6 +22,12 @@ const (
 // weight is what one of the table's rows costs the relay, in the keys of narrow ones.
 func (t *table) weight() int { return 1 + int(t.rowBytes.Load())/keyBytes }
 
+func (t *table) noteSize(c copySize) {
+	if c.rows > 0 {
+		t.rowBytes.Store(c.bytes / c.rows)
+	}
+}
+
 func (p piece) weight() int { return len(p.keys) * p.table.weight() }
 
 // origin is where a keyless table's row changed. It is kept only while the table is being copied.

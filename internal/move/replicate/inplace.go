@@ -1,0 +1,110 @@
+package replicate
+
+import (
+	"fmt"
+	"log/slog"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/jackc/pgx/v5"
+
+	"cleave/internal/pg/literal"
+	"cleave/internal/pg/sqlstate"
+)
+
+// Deleting a row and inserting it again always works, and costs an entry in every index. An UPDATE mostly costs none, so a table that has
+// many updates gets those, in one pass. They leave the same rows or fail: two rows may have swapped a unique value, or a column may be an
+// identity. The batch is then repeated the other way, which starts from any mix of old and new rows.
+
+const (
+	inPlaceKeys = 100 // that pay for the temporary table
+
+	// How long a table goes the other way.
+	afterInserts = 10 * time.Second // which COPY does better
+	afterALock   = time.Minute
+	afterAnError = 24 * time.Hour
+)
+
+var errNotInPlace = sqlstate.Errorf(sqlstate.Retry, "some rows could not be updated in place")
+
+// inPlace decides for all of a table's pieces in the batch. Those of rows that collide could wait for each other, which a flip must not.
+func (b *batch) inPlace(p piece) bool {
+	t := p.table
+	chosen, known := b.updated[t]
+	if !known {
+		until, _ := b.replaceUntil.Load(t.target.OID)
+		resting, _ := until.(time.Time)
+		chosen = len(p.keys) >= inPlaceKeys && t.updatable() && time.Now().After(resting) && (!b.awaited || !t.collides() || p.whole)
+		b.updated[t] = chosen
+	}
+	return chosen
+}
+
+func (t *table) updatable() bool {
+	return !t.keyless() && t.exact() && !t.Confined && !t.Carried && len(t.values()) > 0 &&
+		!slices.ContainsFunc(t.Key, func(c column) bool { return c.Generated || !c.Builtin })
+}
+
+// values returns the stored columns that are not in the key.
+func (t *table) values() []column {
+	return slices.DeleteFunc(t.stored(), func(c column) bool {
+		return slices.ContainsFunc(t.Key, func(k column) bool { return k.Num == c.Num })
+	})
+}
+
+func (b *batch) update(p piece) {
+	t := p.table
+	b.start(func(source, target *pgx.Conn) error {
+		b.options.at("relay/piece")
+		piped, inserted, err := b.pipe(source, beginAt(b.exported)+byIndex+t.openSource()+t.copyOut(t.keyAmong(p.keys))+`COMMIT`,
+			target, beginPiece+t.openTarget()+b.inserting(t, t.update(p.keys))+b.commit())
+		rest := func(d time.Duration) { b.replaceUntil.Store(t.target.OID, time.Now().Add(d)) }
+		switch {
+		case err == nil:
+			if t.noteSize(piped[0]); 2*inserted > piped[0].rows {
+				rest(afterInserts)
+			}
+		case endsSession(err):
+		case passing(err):
+			rest(afterALock)
+		default:
+			slog.Info("the relay deletes and inserts a table's rows from now on", "table", t.Name, "error", err)
+			rest(afterAnError)
+			return errNotInPlace
+		}
+		return err
+	})
+}
+
+// update takes a COPY of the source's rows for some keys. They pass through a table that lasts with the connection. It has none of the
+// application's types, since DDL on those would reach it.
+func (t *table) update(keys []string) string {
+	came := fmt.Sprintf(`pg_temp.cleave_came_%d_%d_%d`, t.target.OID, t.source.Version, t.target.Version)
+	own := func(c column) bool { return strings.Contains(c.Type, ".") }
+	declared := list(t.stored(), ", ", func(_ int, c column) string {
+		if own(c) {
+			return c.Name + ` text`
+		}
+		return c.Name + ` ` + c.Type
+	})
+	value := func(_ int, c column) string {
+		if own(c) {
+			return c.read("c." + c.Name)
+		}
+		return "c." + c.Name
+	}
+	match := list(t.Key, " AND ", func(_ int, c column) string {
+		if c.Collation != "" {
+			return fmt.Sprintf(`t.%s::%s %s (c.%[1]s COLLATE %[4]s)`, c.Name, c.Type, c.Equals, c.Collation)
+		}
+		return fmt.Sprintf(`t.%s::%s %s c.%[1]s`, c.Name, c.Type, c.Equals)
+	})
+	return fmt.Sprintf(`SELECT cleave.temporary_ddl(%[2]s) WHERE to_regclass('%[1]s') IS NULL; COPY %[1]s FROM STDIN %[3]s; %[4]s
+		SET LOCAL enable_hashjoin = off; SET LOCAL enable_mergejoin = off;
+		WITH kept AS (UPDATE ONLY %[5]s t SET (%[6]s) = ROW(%[7]s) FROM %[1]s c WHERE %[8]s RETURNING c.ctid)
+		INSERT INTO %[5]s (%[9]s) OVERRIDING SYSTEM VALUE SELECT %[10]s FROM %[1]s c WHERE c.ctid NOT IN (TABLE kept); `,
+		came, literal.Text(fmt.Sprintf(`CREATE TABLE %s (%s) ON COMMIT DELETE ROWS`, came, declared)), t.copyFormat(),
+		t.delete(t.keyIn(fmt.Sprintf(`(SELECT unnest(%s::text[]) COLLATE "C" AS key EXCEPT SELECT %s FROM %s t)`, arrayLiteral(keys), t.source.KeyText, came))),
+		t.Name, names("", t.values()), list(t.values(), ", ", value), match, names("", t.stored()), list(t.stored(), ", ", value))
+}
