@@ -10,6 +10,7 @@ One entry for each design decision: the problem, the options with their numbers,
 | --- | --- |
 | [outbox](outbox.md) | How do changes reach the follower, through failovers and without a replication slot? |
 | [backfill](backfill.md) | How are rows copied while they change? |
+| [pages-once](pages-once.md) | What does a large table cost to move and to follow, and what bounds each step? |
 | [giving-way](giving-way.md) | What may cancel an index build, and how does a backlog drain beside DDL? |
 | [verify](verify.md) | How are two copies compared that are never equal at one moment? |
 | [fence](fence.md) | How does a store refuse a write under an old epoch? |

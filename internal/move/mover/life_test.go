@@ -98,6 +98,22 @@ func TestFlipWaitsForABacklog(t *testing.T) {
 	require.EqualValues(t, 20000, c.number(c.Connect(0), `SELECT count(*) FROM orders WHERE customer IS NULL`))
 }
 
+func TestAPauseHoldsAVerificationUntilAnotherIsAskedFor(t *testing.T) {
+	c := start(t, clustertest.Options{})
+	c.Run("move", "orders", "--to", "orders")
+	obstacle := c.relay("orders")
+	c.exec(obstacle, `BEGIN; LOCK orders`)
+	verified := c.background("verify", "orders")
+	c.awaitPhase("verifying", "shared")
+	c.Run("pause", "orders")
+	c.await("the mover to hear of the pause", func(s mover.GroupStatus) bool { return strings.Contains(s.Detail, "paused") })
+	c.exec(obstacle, `ROLLBACK`)
+	time.Sleep(time.Second)
+	require.Less(t, c.awaitPhase("verifying", "shared").Progress, 1.0)
+	c.Run("verify", "orders")
+	require.NoError(t, verified())
+}
+
 func TestFlipNamesASlowWriterAndGoesOnAfterIt(t *testing.T) {
 	c := start(t, clustertest.Options{})
 	l := c.load()
