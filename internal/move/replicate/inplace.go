@@ -106,5 +106,5 @@ func (t *table) update(keys []string) string {
 		INSERT INTO %[5]s (%[9]s) OVERRIDING SYSTEM VALUE SELECT %[10]s FROM %[1]s c WHERE c.ctid NOT IN (TABLE kept); `,
 		came, literal.Text(fmt.Sprintf(`CREATE TABLE %s (%s) ON COMMIT DELETE ROWS`, came, declared)), t.copyFormat(),
 		t.delete(t.keyIn(fmt.Sprintf(`(SELECT unnest(%s::text[]) COLLATE "C" AS key EXCEPT SELECT %s FROM %s t)`, arrayLiteral(keys), t.source.KeyText, came))),
-		t.Name, names("", t.values()), list(t.values(), ", ", value), match, names("", t.stored()), list(t.stored(), ", ", value))
+		t.Name, names(t.values()), list(t.values(), ", ", value), match, names(t.stored()), list(t.stored(), ", ", value))
 }

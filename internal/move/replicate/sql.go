@@ -71,7 +71,7 @@ func (t *table) copyIn() string {
 		return openStage + `COPY ` + stage + ` FROM STDIN (FORMAT binary); ` + t.asOwner(t.target,
 			`WITH staged AS (`+unstage+`) `+t.insertImages(`(SELECT key::text[] AS image FROM staged OFFSET 0)`))
 	}
-	return fmt.Sprintf(`COPY %s (%s) FROM STDIN %s; `, t.Name, names("", t.stored()), t.copyFormat())
+	return fmt.Sprintf(`COPY %s (%s) FROM STDIN %s; `, t.Name, names(t.stored()), t.copyFormat())
 }
 
 func (t *table) delete(where string) string {
@@ -98,7 +98,7 @@ func (t *table) insertImages(images string) string {
 		values = fmt.Sprintf(`WITH typed AS MATERIALIZED (%s) SELECT * FROM typed
 			WHERE (SELECT cleave.set_locally(CASE WHEN count(*) > 0 THEN cleave.owners_settings(%d) END) IS NOT NULL FROM typed)`, values, t.target.OID)
 	}
-	return fmt.Sprintf(`INSERT INTO %s (%s) OVERRIDING SYSTEM VALUE %s`, t.relation(), names("", t.stored()), values)
+	return fmt.Sprintf(`INSERT INTO %s (%s) OVERRIDING SYSTEM VALUE %s`, t.relation(), names(t.stored()), values)
 }
 
 // keyPart is the value of the key's ith column in an outbox key.

@@ -219,6 +219,6 @@ func list(columns []column, separator string, item func(i int, c column) string)
 	return strings.Join(items, separator)
 }
 
-func names(prefix string, columns []column) string {
-	return list(columns, ", ", func(_ int, c column) string { return prefix + c.Name })
+func names(columns []column) string {
+	return list(columns, ", ", func(_ int, c column) string { return c.Name })
 }
