@@ -31,7 +31,7 @@ LOGTABLE
 
 ## Steering
 
-A build cannot be slowed from outside. So a pause cancels it, and a limit has it run alone and with no helper. A limit counts the rows that are read again or verified as it does those copied.
+A build cannot be slowed from outside. So a pause cancels it, and a limit has it run alone and with no helper. A limit counts the rows that are read again, and a tenth of those verified: counted in full, they doubled a throttled move.
 It never holds back live changes: one under the rate of writes would keep a move from ever ending.
 
 The time left is the effort left, at the pace since the operator last changed it. A row's copy counts 1, and 1 more for each 150 bytes. Each of its index entries counts 0.7, and verifying it half of its copy.

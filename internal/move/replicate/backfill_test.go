@@ -135,8 +135,9 @@ func TestALimitHoldsForReadingRowsAgainAndForVerifying(t *testing.T) {
 	m.await("the limit to hold the relay back", func() bool { return m.stream.throttle.allows(1) == 0 })
 	require.ErrorIs(t, m.stream.Drain(t.Context()), ErrCopying)
 	require.Less(t, m.number(m.inside(m.follower), `SELECT count(*) FROM t`), 2.0*replayKeys)
-	m.stream.SetLimit(limit)
+	m.stream.SetLimit(0)
 	m.drain()
+	m.stream.SetLimit(limit / readsPerCopy)
 	require.Greater(t, seconds(func() { require.Zero(t, m.verify(false).Differing) }), float64(rows/limit-1))
 }
 

@@ -19,6 +19,9 @@ func eachEngine(b *testing.B, rows int, run func(b *testing.B, m *move, e engine
 	for _, name := range []string{"cleave", "native"} {
 		b.Run(name, func(b *testing.B) {
 			m := benchMove(b, rows, engines[name].settings...)
+			if name == "native" { // a store refuses a subscription to a table that it does not own
+				m.leaveStore(m.follower)
+			}
 			run(b, m, engines[name])
 			m.requireSameSum()
 			b.ReportMetric(0, "ns/op")

@@ -19,6 +19,7 @@ import (
 
 	"github.com/HdrHistogram/hdrhistogram-go"
 	"github.com/jackc/pgx/v5"
+	"github.com/jackc/pgx/v5/pgxpool"
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sync/errgroup"
 
@@ -130,6 +131,16 @@ func benchMove(b *testing.B, rows int, sourceSettings ...string) *move {
 		return len(New(1, m.owner.Store, m.follower.Store, m.options).storesWithClients(b.Context())) == 0
 	})
 	return m
+}
+
+// leaveStore takes a place to a plain database on the same server, with an empty table.
+func (m *move) leaveStore(p *place) {
+	p.dsn = newDatabase(m.t, p.dsn)
+	var err error
+	p.app, err = pgxpool.New(m.t.Context(), p.dsn)
+	require.NoError(m.t, err)
+	m.t.Cleanup(p.app.Close)
+	m.exec(p.app, itemsTable())
 }
 
 // writeLoad sends transactions of five single-row updates, each in one pipeline. With a rate of row writes it is open loop,
@@ -312,7 +323,7 @@ var engines = map[string]engine{
 				before, after = itemsKey, itemsOthers()
 			}
 			m.write(`DROP TRIGGER cleave_guard ON items; CREATE PUBLICATION items FOR TABLE items`)
-			m.exec(target, `DROP TABLE items;`+itemsTable()+before)
+			m.exec(target, before)
 			m.exec(target, `ALTER SYSTEM SET wal_retrieve_retry_interval = '10ms'`)
 			m.exec(target, `SELECT pg_reload_conf()`)
 			m.exec(target, `CREATE SUBSCRIPTION items CONNECTION `+literal.Text(m.owner.dsn)+` PUBLICATION items WITH (binary)`)

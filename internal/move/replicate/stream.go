@@ -159,7 +159,7 @@ func (st *Stream) SetPaused(paused bool) {
 	st.throttle.setPaused(paused)
 }
 
-// SetLimit caps the rows that are copied, read again or verified in a second, and builds one index at a time. With 0 there is only the adaptive throttle.
+// SetLimit caps the rows that are copied or read again in a second, slows verifying to match, and builds one index at a time. With 0 there is only the adaptive throttle.
 func (st *Stream) SetLimit(rowsPerSecond int) {
 	if rowsPerSecond != st.throttle.rowsPerSecond() {
 		st.meter.foresee((*forecast).restart)

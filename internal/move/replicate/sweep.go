@@ -15,6 +15,8 @@ import (
 const (
 	mostWaiting = 2 << 20 // rows of one side
 	strayKeys   = 5000    // that are compared at one time
+
+	readsPerCopy = 10 // rows that count as one against the operator's limit, since verifying writes nothing
 )
 
 var errRefiled = errors.New("the table has a new file")
@@ -213,7 +215,7 @@ func (w *sweep) pair(ctx context.Context, at mark, runs [2]chan chan []byte, str
 			n := len(rows) / hashedRowBytes
 			at.rows += int64(n)
 			w.meter.addVerified(int64(n))
-			w.throttle.spend(n)
+			w.throttle.spend(n / readsPerCopy)
 			if err := w.throttle.awaitLimit(ctx); err != nil {
 				return err
 			}
