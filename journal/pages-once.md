@@ -17,8 +17,6 @@ the scan for stale rows logged it again for its hints, and autovacuum once more 
 | **`VACUUM (FREEZE)` behind the copy**, every 32 MB | It finds the pages in memory and newer than the last checkpoint, and skips those that it has done. |
 | **`wal_compression = lz4`** on the mover's connections | An index is logged as whole pages. So is each page that a changed row touches. |
 
-LOGTABLE
-
 ## Bounds
 
 - **Stale rows** were found by a join and deleted through one array, which holds 67 million places. They are now deleted in the order of their places, from a temporary table. The join spills to disk.
@@ -37,8 +35,6 @@ It never holds back live changes: one under the rate of writes would keep a move
 The time left is the effort left, at the pace since the operator last changed it. A row's copy counts 1, and 1 more for each 150 bytes. Each of its index entries counts 0.7, and verifying it half of its copy.
 
 ## Following
-
-FOLLOWING
 
 Capture was left alone. In a loop inside one backend, medians of 15 alternated rounds:
 
