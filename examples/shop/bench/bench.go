@@ -48,7 +48,8 @@ type Options struct {
 	Plan     Plan
 	Pause    time.Duration // between two steps of the split
 	Seed     uint64
-	Timeline bool // log each second of a run through the split
+	Kill     string // the store whose primary is killed after the split, if any
+	Timeline bool   // log each second of a run through the split
 }
 
 // Result is one side's best trial, or its only one. It is empty if no trial passed.
@@ -64,6 +65,8 @@ type Result struct {
 	Failed  int           `json:"failed"`
 	Conns   int           `json:"connections"`
 	Length  time.Duration `json:"length_ns"`
+
+	Recovery *time.Duration `json:"recovery_ns,omitempty"` // from the failover until the p99 held again, if a primary was killed
 }
 
 func newResult(side string, load traffic.Load, warmUp time.Duration, record *history.Record) Result {
@@ -82,8 +85,11 @@ func (r Result) String() string {
 		return r.Side + ": no rate passed: 0 orders/s"
 	}
 	missed := ""
+	if r.Recovery != nil {
+		missed = ", recovery " + history.Millis(*r.Recovery)
+	}
 	if !r.Passed {
-		missed = ", MISSED"
+		missed += ", MISSED"
 	}
 	return fmt.Sprintf("%s: offered %.0f/s on %d connections for %.0f s, p50 %s, p99 %s, slowest %s, longest stall %s, %d failed%s: %.0f orders/s",
 		r.Side, r.Offered, r.Conns, r.Length.Seconds(), history.Millis(r.P50), history.Millis(r.P99), history.Millis(r.Max),

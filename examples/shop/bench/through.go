@@ -63,6 +63,10 @@ func (b *bench) wholeRun(ctx context.Context, rate float64) (result Result, err 
 		}
 		result = newResult(Through, load, 0, record)
 		result.Passed = whole && verdict.Err() == nil && result.Failed == 0 && result.P99 <= b.P99
+		if b.Kill != "" {
+			result.Recovery = new(recovery(record, b.P99))
+			result.Passed = whole && verdict.Err() == nil && *result.Recovery <= recoverWithin
+		}
 		if b.Fixed || verdict.Err() != nil {
 			verdict.Print(b.log)
 		}
@@ -103,6 +107,9 @@ func (b *bench) play(ctx context.Context, r *rig.Rig, load traffic.Load) (record
 		if end(); args[0] != "group" {
 			sleep.For(running, b.Pause)
 		}
+	}
+	if b.Kill != "" && err == nil && running.Err() == nil {
+		err = b.killPrimary(ctx, r, sale)
 	}
 	whole = err == nil && running.Err() == nil
 	stop()

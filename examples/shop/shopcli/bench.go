@@ -38,6 +38,7 @@ func benchCommand() *cobra.Command {
 	flags.Uint64Var(&o.Seed, "seed", 1, "seed of the moves and the arrivals")
 	flags.DurationVar(&o.Pause, "pause", 2*time.Second, "how long the shop trades before the split, and after each step")
 	flags.BoolVar(&o.Timeline, "timeline", false, "show each second of a run through the split, with the step under way")
+	flags.StringVar(&o.Kill, "kill", "", "with --rate: kill this store's primary after the split, and time the p99's recovery")
 	flags.IntVar(&o.Size.Orders, "orders", o.Size.Orders, "orders from before the run")
 	flags.StringVar(&o.Load.Name, "load", "flash", strings.Join(traffic.CheckoutLoads, ", "))
 	flags.StringVar(&o.Load.Style, "style", traffic.Statements, strings.Join(traffic.StyleNames(), ", "))
@@ -81,6 +82,8 @@ func (o *benchFlags) complete(fixed bool) (err error) {
 		return errors.New("--trial, --p99 and --pause must be positive")
 	case slices.ContainsFunc(o.only, func(side string) bool { return !slices.Contains(bench.Sides, side) }):
 		return fmt.Errorf("--only must name some of %s", strings.Join(bench.Sides, ", "))
+	case o.Kill != "" && (!fixed || o.config != ""):
+		return errors.New("--kill needs --rate, and a new cluster")
 	case len(o.only) > 0:
 		o.Sides = slices.DeleteFunc(slices.Clone(bench.Sides), func(side string) bool { return !slices.Contains(o.only, side) })
 	case fixed:
