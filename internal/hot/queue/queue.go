@@ -101,6 +101,8 @@ type Request struct {
 
 	Kind  uint32        // of Hold and Approach: the same for all who run the same statement
 	Spent time.Duration // of those too: how long its client has waited for answers so far
+	// Unsplit, of those too, says that no move has begun. No flip can be waiting for it then, and its row is as quick as ever, so it waits in any crowd.
+	Unsplit bool
 
 	Last bool // of Hold: it is about to commit, and has all its ids
 	Sole bool // of Hold: it takes no lock in the store, so nobody else may be granted the row

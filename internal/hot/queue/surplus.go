@@ -60,7 +60,7 @@ func (a *advance) trailsSale(t *txn) bool {
 // trailsCrowd is false behind one slow client, which is no overload. It is also false for a statement that few run, such
 // as a restock: all who are ahead of that are soon served or refused.
 func (a *advance) trailsCrowd(t *txn) bool {
-	if t.spent+a.now.Sub(t.began) < crowdPatience || a.grants-t.grants < 2 || slices.ContainsFunc(t.rows, func(r *row) bool {
+	if t.Unsplit || t.spent+a.now.Sub(t.began) < crowdPatience || a.grants-t.grants < 2 || slices.ContainsFunc(t.rows, func(r *row) bool {
 		return r.state == foreign || r.heldByOthers(t) && r.heldSince().Before(t.began)
 	}) {
 		return false

@@ -32,7 +32,7 @@ func tellsHowHotStatementsAreServed(t *testing.T, c *clustertest.Cluster) {
 		{"blind", []string{take + ` AND free > 0`, `INSERT INTO fans VALUES (1)`}, traffic.Batched, "UPDATE", "nothing in its transaction", ""},
 		{"late", []string{`INSERT INTO fans SELECT 1`, take}, traffic.Late, "UPDATE", "at `INSERT INTO fans SELECT ?`", "Move that write"},
 		{"last", []string{`INSERT INTO gates SELECT 1`, take}, traffic.Last, "UPDATE", "at `INSERT INTO gates SELECT ?`", "Move that write"},
-		{"locks", []string{`SELECT free FROM seats WHERE id = # FOR UPDATE`, take}, traffic.Holder, "SELECT", "it locks", "Drop the lock"},
+		{"locks", []string{`SELECT free FROM seats WHERE id = # FOR UPDATE`, take}, traffic.Holder, "SELECT", "it locks", "as one pipeline"},
 		{"returns", []string{take + ` RETURNING free`}, traffic.Holder, "UPDATE", "what it returns", "Drop RETURNING"},
 		{"rereads", []string{take, `SELECT free FROM seats WHERE id = #`}, traffic.Holder, "UPDATE", "at `SELECT free FROM seats", "Move that statement"},
 		{"unkeyed", []string{`UPDATE seats SET free = free - 1 WHERE id + 0 = #`}, traffic.Holder, "UPDATE", "no key names", "primary key"},

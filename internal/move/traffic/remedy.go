@@ -7,6 +7,7 @@ import (
 
 const (
 	guardedUpdate = "`UPDATE ... SET n = n - $1 WHERE key = $2 AND n >= $1`"
+	onePipeline   = "draw the order's id first, and send its inserts and then its updates as one pipeline, with each test in a CHECK. That is batched, and RETURNING still gives true values."
 	takeItLast    = "Take the row as late in the transaction as you can."
 )
 
@@ -47,8 +48,8 @@ var remedies = []struct {
 	{[]string{"ticket"}, false, "None is needed. It would wait less if its transaction read, and asked for ids, before the update."},
 	{[]string{"needs the row's value"}, false, "Let one update do the sum and the test: " + guardedUpdate + ". Its row count says whether it passed."},
 	{[]string{"that no key names"}, false, "Pick its rows by their primary key, with = or IN, and without NOWAIT or SKIP LOCKED."},
-	{[]string{"locks or deletes"}, false, "Drop the lock, and let one update do the sum and the test: " + guardedUpdate + ". Its row count says whether it passed."},
-	{[]string{"waits for what it returns"}, false, "Drop RETURNING, put any test in the WHERE and go by the row count; or send it in one pipeline with the COMMIT."},
+	{[]string{"locks or deletes"}, false, "Drop the lock, and let one update do the sum and the test: " + guardedUpdate + ". Its row count says whether it passed. If you need the value, " + onePipeline},
+	{[]string{"waits for what it returns"}, false, "Drop RETURNING, put any test in the WHERE and go by the row count. Or " + onePipeline},
 	{[]string{"an earlier update"}, false, "Update each row once in a transaction."},
 	{[]string{"goes on to use the table"}, false, "Put any test in the update's WHERE and go by its row count. Move that statement after the COMMIT, or drop it."},
 	{[]string{"that checkouts write"}, false, "Move that statement before the update. If it must see all earlier orders, keep its result in a column that the update changes."},

@@ -50,6 +50,9 @@ func (d *Deferral) beforeDraws(p *analyze.Plan) error {
 
 // holdAsGuest is hold for the rows of one statement, of a transaction that has no ticket. Last says that nothing follows but its commit.
 func (d *Deferral) holdAsGuest(at *store.Store, t *template, p *analyze.Plan, rows []string, last bool) error {
+	if err := d.keepDrawsAhead(); err != nil {
+		return err
+	}
 	r, spec := d.holdRequest(rows, nil), (*shape.Spec)(nil)
 	if table := t.Table.Qualified; d.hot.heat.Hot(table) && d.hot.heat.HasDeferredWrites(batchedIn(table)) && !d.Off.Has(shortcut.Guests) {
 		d.of = cmp.Or(d.of, t)

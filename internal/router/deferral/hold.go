@@ -109,7 +109,7 @@ func (d *Deferral) question(t *batch.Txn, stores []*store.Store, r *batch.Reques
 	r.Origin, r.Late = origin.Ref, d.Tx.IsLate()
 	r.Patient = (r.Want == queue.Ticket || r.Want == queue.Commit) && d.isPatient()
 	if plan := d.Attempt.Plan; plan != nil && (r.Want == queue.Hold || r.Want == queue.Approach) {
-		r.Kind, r.Spent = crc32.ChecksumIEEE([]byte(plan.Shape)), d.answering.total()
+		r.Kind, r.Spent, r.Unsplit = crc32.ChecksumIEEE([]byte(plan.Shape)), d.answering.total(), len(d.Tx.View.Seeded) < 2
 	}
 	r.Reader = r.Reader || r.Want != queue.Commit && d.holdsLocks()
 	for _, spec := range specs {
@@ -176,13 +176,19 @@ func (d *Deferral) hold(stores []*store.Store, rows []string, leaves ...uint32) 
 	if !d.ticket.taken && d.hasBeenGranted(rows) {
 		return nil, nil
 	}
-	if d.held == nil && d.rivals > 0 && !d.Tx.Alone { // or its next query would do that while they wait
-		if err := d.sequences.KeepDraws(); err != nil {
-			return nil, err
-		}
+	if err := d.keepDrawsAhead(); err != nil {
+		return nil, err
 	}
 	reply, err := d.askQueue(stores, d.holdRequest(rows, leaves))
 	return reply.Versions, d.granted(rows, reply, err)
+}
+
+// keepDrawsAhead comes before a transaction's first hot row, or its next query would do that while others wait.
+func (d *Deferral) keepDrawsAhead() error {
+	if d.held != nil || d.Tx.Alone || d.committing {
+		return nil
+	}
+	return d.sequences.KeepDraws()
 }
 
 func (d *Deferral) holdRequest(rows []string, leaves []uint32) *batch.Request {

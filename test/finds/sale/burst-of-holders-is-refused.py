@@ -1,6 +1,5 @@
 #!/usr/bin/python3
-# Expected to fail, by a race.
-"""A burst of orders that each lock one row is served in full, however long that takes. The control runs on one PostgreSQL."""
+"""A burst of orders that each lock one row is served in full before any move, however long that takes. The control runs on one PostgreSQL."""
 from sale import CONTROL, SCHEMA, Load, cluster, connect, plain, verdict
 
 ORDER = "BEGIN;\nSELECT free FROM seats WHERE show = 1 FOR UPDATE;\n\\sleep 50 ms\nUPDATE seats SET free = free - 1 WHERE show = 1;\nCOMMIT;"
