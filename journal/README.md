@@ -110,6 +110,7 @@ One entry for each design decision: the problem, the options with their numbers,
 | [strides](strides.md) | Can fired updates share a statement? |
 | [trips-ahead](trips-ahead.md) | Can a borrower's row be spared the trips that its client did not make? |
 | [guests](guests.md) | How do amendments and restocks keep out of a sale's way? |
+| [stay](stay.md) | How short can a holder's stay on a hot row be? |
 | [allotments](allotments.md) | Can a blind update be answered with no trip to the store? |
 | [small-pools](small-pools.md) | Why did a small sale stall on a stock PostgreSQL? |
 | [written-once](written-once.md) | Which logic was written twice, and why do calls to a coordinator not use gRPC? |

@@ -17,8 +17,7 @@ Times are p50 and p99 in ms, of orders that are shown ids, in [the queue's simul
 Tickets exist to keep ids in order, so a holder that draws none of those ids need not wait for them. My first try still kept members out of batches while such a holder waited. The holder then
 waited for earlier members, and those for tickets that waited for the holder. A guest leaves the forming of batches alone, and other products share its delay in return.
 
-The queue tells foreigners by a row's version, so a guest first locks the row by a query of cleave's, and reports what it found and left. That is one more round trip under the lock.
-It leaves at its decision. The next batch has passed its barriers by then, so that batch waits for the guest's other stores before it finishes its own.
+The queue tells foreigners by a row's version, so a guest first locks the row by a query of cleave's, and reports what it found and left. [A later entry](stay.md) takes that round trip away, and has the guest leave at its decision.
 
 What it will draw is known only from others of its kind. One that surprises the queue gets `40001`, which is better than failing every open order of its row.
 

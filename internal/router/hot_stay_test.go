@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/jackc/pgx/v5"
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"cleave/internal/pg/sqlstate"
@@ -74,7 +75,7 @@ func TestHoldersUpdateByKeyWaitsForNoBarrierAndMissesNothing(t *testing.T) {
 			before := waits()
 			runAll(t, holder, `UPDATE keyed SET n = n + 1 WHERE id = 9`)
 			return waits() == before
-		}, 10*time.Second, time.Millisecond, "a holder's update of a quiet row waits for a barrier")
+		}, clustertest.Timeout, time.Millisecond, "a holder's update of a quiet row waits for a barrier")
 	}
 }
 
@@ -89,25 +90,20 @@ func TestGuestLeavesAtItsDecisionAndStillShowsFirst(t *testing.T) {
 		runAll(t, clerk, `BEGIN`, `UPDATE notes SET n = n + (SELECT 1)`, `UPDATE stock SET available = available + 1 WHERE id = 1 RETURNING available`)
 		return guests() > before
 	}
-	require.Eventually(t, func() bool {
-		defer runAll(t, clerk, `COMMIT`)
-		return amend()
-	}, time.Minute, time.Millisecond)
-	h.stopHeating()
-
-	// The first insert is known to lead to the hot row, and goes in the batch. The other runs at once.
-	for _, insert := range []string{order, `INSERT INTO orders (product) SELECT $1::int`, order} {
+	deferred := func() int { return h.metric(`cleave_hot_deferred_total\{table="public.stock"\}`) }
+	// meet is false if a slow machine has let the table cool, or the queue forget its orders.
+	meet := func(insert string) bool {
 		_, err := buy(t.Context(), shopper, 0, 1, 0)
 		require.NoError(t, err)
-		notes := number(t, direct, `SELECT n FROM notes`)
+		notes, before := number(t, direct, `SELECT n FROM notes`), deferred()
 		runAll(t, shopper, `BEGIN`)
 		_, err = shopper.Exec(t.Context(), insert, 1)
 		require.NoError(t, err)
 		runAll(t, shopper, `UPDATE stock SET available = available - 1 WHERE id = 1`)
-		if !amend() { // on a slow machine
-			runAll(t, clerk, `COMMIT`)
-			runAll(t, shopper, `COMMIT`)
-			continue
+		if deferred() == before || !amend() {
+			runAll(t, clerk, `ROLLBACK`)
+			runAll(t, shopper, `ROLLBACK`)
+			return false
 		}
 		placed := start(shopper, `COMMIT`)
 		for began := time.Now(); number(t, direct, `SELECT count(*) FROM pg_prepared_xacts`) == 0 && time.Since(began) < time.Second; {
@@ -115,9 +111,22 @@ func TestGuestLeavesAtItsDecisionAndStillShowsFirst(t *testing.T) {
 		}
 		trap := h.Arm("commit/decided", clustertest.Wait)
 		amended := start(clerk, `COMMIT`)
-		require.NoError(t, <-placed)
-		require.Equal(t, notes+1, number(t, direct, `SELECT n FROM notes`))
 		trap.Wait()
+		assert.NoError(t, <-placed)
+		assert.Equal(t, notes+1, number(t, direct, `SELECT n FROM notes`), insert)
 		require.NoError(t, trap.Release(amended))
+		return true
+	}
+	// The first insert is known to lead to the hot row, and goes in the batch. The other runs at once.
+	for _, insert := range []string{order, `INSERT INTO orders (product) SELECT $1::int`} {
+		for began, met := time.Now(), false; !met; {
+			require.Less(t, time.Since(began), clustertest.Timeout, "no amendment was a guest")
+			known := amend()
+			if runAll(t, clerk, `COMMIT`); known {
+				h.stopHeating()
+				met = meet(insert)
+				h.heat()
+			}
+		}
 	}
 }
