@@ -93,7 +93,7 @@ func TestGuestLeavesAtItsDecisionAndStillShowsFirst(t *testing.T) {
 	deferred := func() int { return h.metric(`cleave_hot_deferred_total\{table="public.stock"\}`) }
 	// meet is false if a slow machine has let the table cool, or the queue forget its orders.
 	meet := func(insert string) bool {
-		_, err := buy(t.Context(), shopper, 0, 1, 0)
+		_, err := buy(t.Context(), shopper, 1, 1, 0) // the queue has now seen the row, so a batch can start while a guest has it
 		require.NoError(t, err)
 		notes, before := number(t, direct, `SELECT n FROM notes`), deferred()
 		runAll(t, shopper, `BEGIN`)
