@@ -112,7 +112,7 @@ func TestGuestLeavesAtItsDecisionAndStillShowsFirst(t *testing.T) {
 		trap := h.Arm("commit/decided", clustertest.Wait)
 		amended := start(clerk, `COMMIT`)
 		trap.Wait()
-		assert.NoError(t, <-placed)
+		require.NoError(t, <-placed)
 		assert.Equal(t, notes+1, number(t, direct, `SELECT n FROM notes`), insert)
 		require.NoError(t, trap.Release(amended))
 		return true
