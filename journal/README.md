@@ -92,6 +92,7 @@ One entry for each design decision: the problem, the options with their numbers,
 | [company](company.md) | How do a crowd's orders share their trips and batches? |
 | [where-time-goes](where-time-goes.md) | Where does the time of a sale day at full size go, and how far is it from the limit? |
 | [sale-day](sale-day.md) | What limits a sale day, and a flip in it? |
+| [day-costs](day-costs.md) | What did a sale day spend its CPU and its hot row's time on, for nothing? |
 | [queue](queue.md) | How do batches keep their pace through a cold start, a schema change and a flip? |
 | [rush](rush.md) | What makes a sale stall at its start, at a failover and as it sells out? |
 | [blind-deferral](blind-deferral.md) | Why is a write deferred only while its transaction reads nothing? |

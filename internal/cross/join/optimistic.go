@@ -43,6 +43,8 @@ var ErrManyRows = fmt.Errorf("%w, for its many rows", ErrNeedsCut)
 
 const (
 	optimisticAttempts = 3
+	// One whose rows have changed gets up to hopefulAttempts while its plan seldom ends in a cut, which would hold up every commit.
+	hopefulAttempts = 12
 	// A run that ends in a cut, or a glance that must be repeated, has cost missWeight times what one saves that holds.
 	// At a loss of maxMisses, the rest go straight to a cut.
 	maxMisses  = 16
@@ -110,7 +112,7 @@ func (r *runner) readOptimistically(ctx context.Context, p *plan) error {
 		r.Optimistic.Loosen()
 	}
 	var last outcome
-	for range optimisticAttempts {
+	for try := 0; try < optimisticAttempts || try < hopefulAttempts && last == changed && p.misses.Load() <= missWeight; try++ {
 		read := r.glance
 		if !p.glances || last != open && p.restless.Load() > 0 && p.restless.Add(-1) >= 0 {
 			read = r.readBetween

@@ -23,6 +23,10 @@ import (
 const (
 	// triesBeforeCut is how often a reader hopes for such a moment before it has one made.
 	triesBeforeCut = 2
+	// While one try in hopeWeight+1 succeeds in its store, it goes on for up to hopeFor. A cut would hold up every commit, and in a sale
+	// some reader of each few fails twice.
+	hopeWeight, mostHope = 4, 64
+	hopeFor              = 100 * time.Millisecond
 	// firstCutWait is how long it then waits before it hopes again. A deferred check may hold a gate while it waits for the reader's own rows.
 	firstCutWait = 300 * time.Millisecond
 	// lastCutWait is reached after about ten seconds of those.
@@ -57,13 +61,16 @@ func (tx *Tx) InOrder(p *Participant, tables []string, take func() (before, afte
 		return err
 	}
 	for wait := firstCutWait; wait < lastCutWait; wait += wait / 4 {
-		for range triesBeforeCut {
+		hope, began := tx.cluster.hopes.Of(p.Store), time.Now()
+		for try := 0; try < triesBeforeCut || hope.Load() > 0 && time.Since(began) < hopeFor; try++ {
 			if err := snapshot(tx.ctx); err != nil {
 				return err
 			}
 			if lags, err := tx.Lags(p.Store, before, after, tables); !lags {
+				hope.Store(min(hope.Load()+hopeWeight, mostHope))
 				return err
 			}
+			hope.Store(max(hope.Load()-1, 0))
 		}
 		if err := tx.onCut(wait, p.Store, tables, snapshot); !errors.Is(err, errCutIsSlow) {
 			return err

@@ -49,6 +49,8 @@ type Cluster struct {
 	schemaChanges atomic.Uint64 // made through this process, which its catalog may not show yet
 	unlisted      atomic.Uint64 // those of them that it may not show even when their clients are answered
 	registered    sync.Map      // id -> *Tx
+
+	hopes store.ByStore[atomic.Int32] // see hopeWeight
 }
 
 // NewCluster returns a Cluster that works until life ends.
