@@ -33,16 +33,23 @@ func BenchmarkFailover(b *testing.B) {
 			g, l := groupFor(b, kind)
 			l.pause.Store(0)
 			var stalls []time.Duration
+			var replaced time.Duration // one that stutters acknowledges a few writes meanwhile
 			for b.Loop() {
 				time.Sleep(time.Second)
 				start := time.Now()
-				survive(g, l, faults[name])
+				survive(g, l, func(g *group, primary int) func() {
+					old, undo := l.store.Last().Primary, faults[name](g, primary)
+					g.await("another primary", func() bool { return l.store.Last().Primary != old })
+					replaced = max(replaced, time.Since(start))
+					return undo
+				})
 				stalls = append(stalls, l.longestGap(start))
 			}
 			slices.Sort(stalls)
 			b.ReportMetric(float64(stalls[0].Milliseconds()), "best-ms")
 			b.ReportMetric(float64(stalls[len(stalls)/2].Milliseconds()), "median-ms")
 			b.ReportMetric(float64(stalls[len(stalls)-1].Milliseconds()), "worst-ms")
+			b.ReportMetric(float64(replaced.Milliseconds()), "replaced-ms")
 			b.ReportMetric(float64(l.next.Load())/b.Elapsed().Seconds(), "writes/s")
 		})
 	}

@@ -79,7 +79,9 @@ func (n *Node) Hear(from int, r Report, asked, now time.Duration) {
 		n.round.unheard = 0
 	}
 	var distantAt time.Duration
-	if now-asked >= far && !r.Slow || r.JustWoke { // it takes two
+	if r.JustWoke { // each waking puts a promotion off, so there is no time for patience
+		distantAt = cmp.Or(p.distantAt, now+2*far)
+	} else if now-asked >= far && !r.Slow { // it takes two
 		distantAt = cmp.Or(p.distantAt, max(asked+timing.StuckLimit, now+2*far))
 	}
 	*p = peer{Report: r, known: true, asked: asked, heard: now, distantAt: distantAt}

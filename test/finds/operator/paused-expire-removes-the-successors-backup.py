@@ -6,6 +6,7 @@ pgBackRest removes each backup that was not in backup.info when it read that, an
 """
 import fcntl
 import os
+import re
 import signal
 from pathlib import Path
 
@@ -59,4 +60,6 @@ with repository() as conf, cluster("shared", routers=1) as c:
     send([pid], signal.SIGKILL if CONTROL else signal.SIGCONT)
     until(lambda: state() == "Z")
     got, left = listed(c), [path.name for path in backups.glob("*F")]
+    dry = c("pgbackrest", new["name"], "--", "expire", "--dry-run", "--log-level-console=info")
+    left += re.findall(r"remove (?:archive|expired|history).*", dry.stdout + dry.stderr)
     verdict(point in got and len(left) == 1, f"expected the confirmed point {point} in the list and one backup, got {got} and {left}")
