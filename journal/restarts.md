@@ -19,6 +19,7 @@ It already failed its clients' work after 1.3 s without an answer from any serve
 
 In a zone that is cut off, its own node still answered. Taking a lapsed lease for the sign would turn every router away whenever the first store is down, while other stores serve.
 So a store is in reach if half of its machines accept or refuse a connection. A paused or stopped server passes that test, and only the network fails it.
+Cut off with the primary, under one writer, it turned in 1.57-1.61 s (three runs).
 
 A router with no work reads its stores every 3 s. `/readyz` has it read at once, without taking a lease, so the answer turns about 1.3 s after the first probe that follows the cut.
 

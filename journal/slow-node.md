@@ -46,3 +46,47 @@ The clients' own network was not slowed.
 
 The timers kept to their sums. In the last step point reads were slow too, and routers called another store for its silence, so the machine was out of CPU.
 I take that to be the [cold backends](stall.md) that all held clients get at once, and did not confirm it. Slower logins might shorten it, and would lengthen a cold start. That is not built.
+
+## A primary that stutters
+
+A machine that woke for 5 ms at a time was never replaced. Each waking was a sign of life, and its late answers were excused, since its supervisor called itself slow, as under overload.
+
+| Option | Verdict |
+| --- | --- |
+| Add up the silences | Not built. An overloaded primary has them too, and its successor would get the same load. |
+| The primary resigns when it sees a second standstill | Not built. It sees that one only as it ends, which is a whole pause later than its standbys could. |
+| **The primary says whether it has just stood still, and its standbys give it 300 ms to answer otherwise** | Chosen. A thread that is late, and has not waited for a CPU, has stood still. The kernel counts that wait in `schedstat`. |
+
+The model is unchanged, since it lets any node start a term at any time.
+
+Milliseconds from the first pause until a lease on another primary, the worst of four faults (`BenchmarkFailover/machine_stutters`, on four cores of a busy machine, at about 5,000 writes a second).
+Before is one fault each, given 12 s.
+
+| Each pause, ms | Before | With 700 ms of patience | With 300 ms |
+| --- | --- | --- | --- |
+| 120 | Replaced | 1,552 | 1,343 |
+| 200 | Not replaced | 1,676 | 1,439 |
+| 300 | Not replaced | 1,436 | 1,703 |
+| 450 | Replaced after about 10 s | 1,296 | 1,315 |
+| 570 | Not replaced | 1,414 | 1,416 |
+
+One long pause takes 821 ms. `BenchmarkOverload` had no election in two minutes on two cores, with the 700 ms. I did not trace the 1,703.
+
+**What stands in the way:** a router can renew its lease in a waking, so the promotion must wait 660 ms from the last one before the seal. After a first pause of 570 ms that is 1.35 s at best,
+and a flip's own 0.5 s then leaves P5 no slack. Going below that takes routers that give their leases up when a successor asks.
+
+## Every disk is slow
+
+At 100 ms a flush the store serves. `status` now names the disks, once no heartbeat has been brisk for 3 s and a flush has spanned two readings, and `CleaveSlowDisk` fires.
+
+From 200 ms it still serves little. A renewal waits for up to two flushes on the primary and two on a standby, so it takes 400-800 ms of a lease of 600.
+
+| Option | Verdict |
+| --- | --- |
+| A longer lease while the disks are slow | The voters must know its length, and it is a flush that would tell them. |
+| Count the lease from a reading of the primary's flushed position, once a standby has received more | It halves the wait, which is enough at 200 ms and not at 400. |
+| Leases with no disk: the row is written without a wait, and the standbys' supervisors promise the primary's to back nobody for 660 ms | It would be whole. It changes the lease's model and the failover's, and what `replicated` in a renewal proves. Not built. |
+
+## A primary that is lost at peak load
+
+Not solved. The nodes' own share is 0.8 s on four cores under writers that never pause (above), so the rest of a stall of 2-9 s comes after the promotion. That was not measured again.
