@@ -58,3 +58,28 @@ My wrong guess was that stores twice as large would carry twice the rate. The sl
 
 The question: with cuts shared and logins paced, what is the highest rate at which the whole day keeps P1-P7, with 12,000 connections, 110 audits a second, migrations, three flips and a primary that loses power,
 and what do the machines wait for at that rate? One PostgreSQL alone would need 27 cores for the day, so one machine cannot say. The second cluster's layout is the smallest that can.
+
+**It could not answer, because its hosts were overloaded.** There were 48 machines with 272 cores, at commit 80702fc0, for 15 minutes. Hosts withheld 40-60% of the time of two or three primaries and three routers, not always the same ones.
+Half as much was still withheld at 3,000/s, when those machines were nearly idle, and a point read then took 15 ms. So these runs show how the day fares when some machines are slow. Each is one run, and the times are one generator's of six.
+
+| Offered | Besides the mix | Point read, median ms | Order | Transfer | Audits |
+| --- | --- | --- | --- | --- | --- |
+| 3,000/s | Nothing | 15 | 452 | 115 | |
+| 3,000 | Audits | 17 | 502 | 131 | 2.5 s |
+| 9,000 | Audits | 81 | 1,581 | 790 | Over half timed out |
+| 9,000 | Audits, probes and migrations | 61 | 1,564 | 1,299 | The same |
+| 18,000 | Nothing | 17 | 1,345 | 708 | |
+| 18,000 | Audits | 38 | 4,766 | 7,188 | 70% timed out |
+| 18,000 | Audits, probes and migrations | 90 | Two thirds were never sent | 5,145 | 80% timed out |
+| 3,000 | Those, a reversal, and a primary that loses power | 21 | 3,866 | 180 | 65% timed out |
+
+The record of six of those runs has 3 million operations. P1, P3, P4, P6 and P7 held, **P5 broke**, and P2 was not tested. The reversal kept backing off for 45 s, beside slow routers and then slow migrations.
+
+| What the healthy machines waited for | Evidence |
+| --- | --- |
+| Cuts that fail | 15-70 backends were at the gate of each of the sale's stores. Three cuts of four failed, after 280-330 ms with the gates shut. In 20 s the coordinator tried 44, and one router another 22 of its own. |
+| A slow store's participants | A barrier took 234 ms on average. 40-140 backends of a store were idle in a transaction, and point reads of the slow stores were refused for lack of a connection. |
+| Barriers' own traffic | A store got about 800 listings and 520 questions about decisions a second, for 900 statements of clients. Primaries were as busy at 9,000/s as at 18,000. |
+| Migrations | One took 4-14 s, and held its table in every store meanwhile. |
+
+A wrong guess was that the audits alone were to blame. Without them the sale still took over a second.
