@@ -59,7 +59,8 @@ func switchOver(ctx context.Context, c *config.Cluster, storeName, to string, di
 	if len(standbys) <= len(sc.Nodes)/2 {
 		return nil, fmt.Errorf("store %s has too few standbys with a vote to elect a primary quickly; bring its other nodes back first", sc.Name)
 	}
-	if to == "" {
+	named := to != ""
+	if !named {
 		to = slices.MaxFunc(standbys, func(a, b *peerReport) int {
 			return a.Election.Reading.Position.Compare(b.Election.Reading.Position)
 		}).Name
@@ -79,10 +80,10 @@ func switchOver(ctx context.Context, c *config.Cluster, storeName, to string, di
 	if err != nil {
 		return nil, err
 	}
-	if next.Name != to {
+	if next.Name != to && (named || next.Name == from.Name) {
 		return nil, fmt.Errorf("%s became the primary instead of %s, which lacked part of the log or did not answer; nothing was lost", next.Name, to)
 	}
-	return &Handover{sc.Name, from.Name, to, next.Term}, nil
+	return &Handover{sc.Name, from.Name, next.Name, next.Term}, nil
 }
 
 // refuseUnlogged counts empty tables too, since they can be written until the primary stops.

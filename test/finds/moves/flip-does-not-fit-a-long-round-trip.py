@@ -1,5 +1,5 @@
 #!/usr/bin/python3
-# Expected to fail.
+# Expected to fail, by a race.
 """A flip ends although every hop has a round trip of 50 ms. CONTROL=1 makes that 5 ms."""
 import sys
 
