@@ -42,6 +42,7 @@ type Options struct {
 	Fixed    bool           // make one run at that rate, and no search
 	Beside   []traffic.Load // run at fixed rates in every trial
 	Literals bool
+	Feeds    bool // publish the tables that move, allow their batching, and read their changes
 	Routers  int
 	P99      time.Duration
 	Trial    time.Duration // of a short steady trial; the one that is reported takes three times as long
@@ -133,6 +134,13 @@ func (b *bench) withShop(ctx context.Context, side string, use func(*rig.Rig) ([
 		if err := r.Load(ctx, b.Size); err != nil {
 			return nil, err
 		}
+		if b.Feeds {
+			stop, err := publish(ctx, r)
+			if err != nil {
+				return nil, err
+			}
+			defer func() { fmt.Fprintf(b.log, "%s: %s\n", side, stop()) }()
+		}
 		return use(r)
 	}
 	if r := b.Existing; r != nil {
@@ -146,6 +154,9 @@ func (b *bench) withShop(ctx context.Context, side string, use func(*rig.Rig) ([
 		return err
 	}
 	o := dev.Options{Shape: dev.Shape{Routers: b.Routers}, Launch: dev.Launch{Binary: b.Cleave, AnyRelease: true}}
+	if b.Feeds {
+		o.Settings, o.Edit = map[string]string{"wal_level": "logical"}, func(c *config.Cluster) { c.HotRows.MergeInFeeds = []string{"*"} }
+	}
 	if side == Unsplit { // the same nodes and settings, with clients connected straight to them
 		o.Stores = dev.Defaults.Stores[:1]
 		o.Edit = func(c *config.Cluster) { c.Routers, c.Coordinators, c.Movers = nil, nil, nil }

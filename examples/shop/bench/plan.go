@@ -55,7 +55,7 @@ type step struct {
 
 // steps sends the nth of Groups to the nth store after the first, going round if need be.
 // A group outlives its tables, so each name ends in a number that no earlier shop on the cluster has used.
-func (p Plan) steps(ctx context.Context, r *rig.Rig) ([]step, error) {
+func (p Plan) steps(ctx context.Context, r *rig.Rig, feeds bool) ([]step, error) {
 	earlier, err := r.Groups(ctx)
 	if err != nil {
 		return nil, err
@@ -71,6 +71,9 @@ func (p Plan) steps(ctx context.Context, r *rig.Rig) ([]step, error) {
 			commands = append(commands, []string{"reverse", g.Name}, []string{"flip", g.Name})
 		}
 		for _, args := range append(commands, []string{"finish", g.Name}) {
+			if feeds && (args[0] == "flip" || args[0] == "reverse") {
+				args = append(args, "--carry-feeds")
+			}
 			steps = append(steps, step{name, args})
 		}
 	}

@@ -68,7 +68,7 @@ func (s *steady) measure(ctx context.Context) error {
 }
 
 func (s *steady) split(ctx context.Context) error {
-	steps, err := Plan{Order: Groups()}.steps(ctx, s.rig)
+	steps, err := Plan{Order: Groups()}.steps(ctx, s.rig, s.Feeds)
 	for i := 0; i < len(steps) && err == nil; i++ {
 		_, err = s.rig.Cleave(ctx, steps[i].args...)
 	}

@@ -82,7 +82,7 @@ func (b *bench) wholeRun(ctx context.Context, rate float64) (result Result, err 
 // play trades while the split goes on, and says whether that lasted to the split's end. If the sale is given up, the
 // command under way runs on without it.
 func (b *bench) play(ctx context.Context, r *rig.Rig, load traffic.Load) (record *history.Record, whole bool, err error) {
-	steps, err := b.Plan.steps(ctx, r)
+	steps, err := b.Plan.steps(ctx, r, b.Feeds)
 	if err != nil {
 		return nil, false, err
 	}

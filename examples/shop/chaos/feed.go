@@ -2,26 +2,19 @@ package chaos
 
 import (
 	"context"
-	"encoding/binary"
-	"errors"
 	"fmt"
 	"slices"
 	"strconv"
 	"sync"
-	"time"
 
 	"github.com/jackc/pgx/v5"
-	"github.com/jackc/pgx/v5/pgconn"
-	"github.com/jackc/pgx/v5/pgproto3"
 
+	"cleave/examples/shop/rig"
 	"cleave/examples/shop/schema"
 	"cleave/internal/base/sleep"
 )
 
-const (
-	feedGroup   = "orders"
-	feedSilence = 3 * time.Second // after which the reader tries the next router
-)
+const feedGroup = "orders"
 
 // feed reads the new purchases through the routers, from whichever store has their slot.
 type feed struct {
@@ -35,7 +28,7 @@ type feed struct {
 }
 
 func ask(ctx context.Context, dsn, sql string, answer ...any) error {
-	ctx, cancel := context.WithTimeout(ctx, feedSilence)
+	ctx, cancel := context.WithTimeout(ctx, rig.FeedSilence)
 	defer cancel()
 	conn, err := pgx.Connect(ctx, dsn)
 	if err != nil {
@@ -59,7 +52,7 @@ func (f *feed) follow(ctx context.Context, store string) error {
 	routers := f.rig.RouterDSNs()
 	reader.Go(func() {
 		for try := 0; sleep.For(reading, poll); try++ {
-			_ = f.read(reading, routers[try%len(routers)]+"&replication=database&options=--cleave.store%3D"+store, slot) // the judge finds what is missed
+			_ = rig.ReadFeed(reading, routers[try%len(routers)]+"&options=--cleave.store%3D"+store, slot, f.hear) // the judge finds what is missed
 		}
 	})
 	oldSlot, oldStore, try := f.slot, f.store, 0
@@ -71,49 +64,15 @@ func (f *feed) follow(ctx context.Context, store string) error {
 	})
 }
 
-func (f *feed) read(ctx context.Context, dsn, slot string) error {
-	ctx, cancel := context.WithCancel(ctx)
-	defer cancel()
-	silence := time.AfterFunc(feedSilence, cancel)
-	conn, err := pgconn.Connect(ctx, dsn)
-	if err != nil {
-		return err
-	}
-	defer conn.Close(ctx)
-	conn.Frontend().Send(&pgproto3.Query{String: fmt.Sprintf("START_REPLICATION SLOT %s LOGICAL 0/0 (proto_version '1', publication_names '%[1]s')", slot)})
-	for {
-		err := conn.Frontend().Flush()
-		message, readErr := conn.ReceiveMessage(ctx)
-		if err := errors.Join(err, readErr); err != nil {
-			return err
-		}
-		silence.Reset(feedSilence)
-		switch m := message.(type) {
-		case *pgproto3.ErrorResponse:
-			return pgconn.ErrorResponseToPgError(m)
-		case *pgproto3.CopyData:
-			if upTo := f.hear(m.Data); upTo != nil {
-				conn.Frontend().Send(&pgproto3.CopyData{Data: slices.Concat([]byte{'r'}, upTo, upTo, upTo, make([]byte, binary.Size(int64(0))+1))})
-			}
-		}
-	}
-}
-
-// hear takes a message of the replication protocol, and returns the position that the reader may then confirm, if any.
-func (f *feed) hear(message []byte) (position []byte) {
-	const change, commitEnd, onlyValue = 25, 35, 38 // offsets
-	switch {
-	case message[0] == 'k':
-		return message[1:9]
-	case message[change] == 'C':
-		return message[commitEnd : commitEnd+8]
-	case message[change] == 'I':
+// hear takes a message of pgoutput's.
+func (f *feed) hear(message []byte) {
+	const onlyValue = 13 // its offset in an insert
+	if message[0] == 'I' {
 		ref, _ := strconv.ParseInt(string(message[onlyValue:]), 10, 64) // no purchase has ref 0
 		f.mu.Lock()
 		defer f.mu.Unlock()
 		f.heard = append(f.heard, ref)
 	}
-	return nil
 }
 
 // drain returns all that the reader has heard, once it has confirmed the whole log.

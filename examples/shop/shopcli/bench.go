@@ -45,6 +45,7 @@ func benchCommand() *cobra.Command {
 	flags.IntVar(&o.Load.Conns, "conns", 0, "connections (default: by the rate)")
 	flags.StringArrayVar(&o.beside, "beside", nil, "another load to run in every trial, written as for the run command")
 	flags.BoolVar(&o.Literals, "literals", false, literalsUsage)
+	flags.BoolVar(&o.Feeds, "feeds", false, "publish the tables that move, allow their batching, and read their changes")
 	flags.IntVar(&o.Routers, "routers", 2, "routers of a new cluster")
 	flags.DurationVar(&o.P99, "p99", 100*time.Millisecond, "the latency that 99% of orders must keep")
 	flags.DurationVar(&o.Trial, "trial", 3*time.Second, "length of a steady trial in the search; the reported one is three times as long")
@@ -78,6 +79,8 @@ func (o *benchFlags) complete(fixed bool) (err error) {
 	switch {
 	case !slices.Contains(traffic.CheckoutLoads, o.Load.Name):
 		return fmt.Errorf("--load must be one of %s", strings.Join(traffic.CheckoutLoads, ", "))
+	case o.Feeds && o.config != "":
+		return errors.New("--feeds needs a new cluster")
 	case o.Trial <= 0 || o.P99 <= 0 || o.Pause <= 0:
 		return errors.New("--trial, --p99 and --pause must be positive")
 	case slices.ContainsFunc(o.only, func(side string) bool { return !slices.Contains(bench.Sides, side) }):
