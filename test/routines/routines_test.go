@@ -3,10 +3,14 @@ package routines_test
 import (
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/jackc/pgx/v5/pgconn"
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
+
+	"cleave/internal/testkit/clustertest"
+	"cleave/internal/testkit/pgtest"
 )
 
 func (p *pair) playCases(stage string) {
@@ -46,6 +50,24 @@ func TestCopyFiresTriggers(t *testing.T) {
 		_, err = c.conn.CopyFrom(t.Context(), strings.NewReader("3\t1\t1\t2\n4\t1\t2\t30\n"), `COPY lines FROM STDIN`)
 		require.ErrorContains(t, err, "good 2 is sold out")
 	}
+	p.sameRows()
+}
+
+func TestALostRouterLeavesNothing(t *testing.T) {
+	p := newPair(t)
+	p.split()
+	west := pgtest.Connect(t, p.cluster.StoreDSN("west"))
+	busy := func() (n int) {
+		assert.NoError(t, west.QueryRow(t.Context(), `SELECT count(*) FROM pg_locks WHERE relation = 'public.stock'::regclass AND mode = 'RowExclusiveLock'`).Scan(&n))
+		return n
+	}
+	call := p.routed.conn.Exec(t.Context(), `SELECT dawdle(1500)`)
+	require.Eventually(t, func() bool { return busy() > 0 }, clustertest.Timeout, 10*time.Millisecond)
+	p.cluster.Kill("router-1")
+	require.Error(t, call.Close())
+	require.Eventually(t, func() bool { return busy() == 0 }, clustertest.Timeout, 10*time.Millisecond)
+	p.cluster.Heal()
+	p.routed = connect(t, p.cluster.DSN(0))
 	p.sameRows()
 }
 

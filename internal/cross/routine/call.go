@@ -243,7 +243,11 @@ func (w *writer) variableOf(ref *pg.ColumnRef, taken func(*pg.ColumnRef, string)
 func (w *writer) namesIn(tree *pg.Node) func(*pg.ColumnRef, string) bool {
 	var relations, columns, inserted []string
 	insert := tree.GetInsertStmt()
-	for _, n := range analyze.Find[*pg.RangeVar](tree) {
+	var locked []*pg.RangeVar // which are aliases
+	for _, clause := range analyze.Find[*pg.LockingClause](tree) {
+		locked = append(locked, analyze.Find[*pg.RangeVar](clause)...)
+	}
+	for _, n := range slices.DeleteFunc(analyze.Find[*pg.RangeVar](tree), func(n *pg.RangeVar) bool { return slices.Contains(locked, n) }) {
 		table, names := w.tableOf(n, tree), []string{n.Relname}
 		for i := 0; table != nil && i < len(table.Columns); i++ {
 			names = append(names, table.Columns[i].Name)

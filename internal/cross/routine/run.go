@@ -68,13 +68,20 @@ func (r *run) finish(checks ...wire.Query) ([][]byte, error) {
 	if err == nil {
 		return outputs, r.leave(nil)
 	}
-	if e, ok := errors.AsType[*pgconn.PgError](err); ok {
-		located := *e
-		located.Position, located.InternalPosition, located.InternalQuery = 0, 0, ""
-		located.Where = strings.TrimSpace(e.Where + "\nPL/pgSQL function " + r.function.Name + "()")
-		*e = located
+	return nil, located(err, func(where string) string { return strings.TrimSpace(where + "\n" + r.frame()) })
+}
+
+func (r *run) frame() string { return "PL/pgSQL function " + r.function.Name + "()" }
+
+// located returns a store's error with another context, and no place in a text that its client has not sent.
+func located(err error, context func(string) string) error {
+	raised, ok := err.(*pgconn.PgError) //nolint:errorlint // one that is wrapped, or the router's own, is known by what it is
+	if !ok || raised.Routine == "" {
+		return err
 	}
-	return nil, err
+	e := *raised
+	e.Position, e.InternalPosition, e.InternalQuery, e.Where = 0, 0, "", context(e.Where)
+	return &e
 }
 
 func (r *run) repeat(checks []wire.Query) ([][]byte, error) {
@@ -104,15 +111,10 @@ func (r *run) repeat(checks []wire.Query) ([][]byte, error) {
 
 // own returns the function's error for its copy's.
 func (r *run) own(err error) error {
-	e, ok := errors.AsType[*pgconn.PgError](err)
-	if !ok {
-		return err
-	}
-	if r.caught != nil && e.Code == r.caught.Code && e.Message == r.caught.Message {
+	if e, ok := errors.AsType[*pgconn.PgError](err); ok && r.caught != nil && e.Code == r.caught.Code && e.Message == r.caught.Message {
 		return r.caught
 	}
-	e.Where = ""
-	return err
+	return located(err, func(string) string { return "" })
 }
 
 // follow acts on a run's new events, as far as its guesses have been right.
@@ -137,7 +139,7 @@ func (r *run) follow(notices []*pgconn.Notice) (outputs [][]byte, returned bool,
 		case rollbackEvent:
 			err = r.undo(r.blocks[number])
 		default:
-			n.Where = "PL/pgSQL function " + r.function.Name + "()"
+			n.Where = r.frame()
 			err = r.session.Tell(n)
 		}
 		if err != nil || !right {

@@ -127,6 +127,37 @@ BEGIN
     RETURN o;
 END $$;
 
+-- Each of these values is made once, however often a copy runs.
+CREATE EXTENSION pgcrypto;
+CREATE FUNCTION draw(flag character, OUT same boolean) LANGUAGE plpgsql AS $$
+DECLARE
+    token text := concat(gen_random_uuid(), random(), clock_timestamp(), gen_random_bytes(4));
+    other text := gen_random_uuid();
+    bytes bytea := gen_random_bytes(4);
+    moment text := timeofday();
+    entry_id bigint;
+    rest int;
+BEGIN
+    INSERT INTO log (entry) VALUES (concat(token, other, bytes, moment, flag)) RETURNING n INTO entry_id;
+    SELECT s.free INTO rest FROM stock s JOIN goods g ON g.id = s.good ORDER BY g.id FOR UPDATE OF s;
+    PERFORM FROM orders;
+    same := entry_id = lastval() AND CURRENT_TIMESTAMP = now() AND length(flag) = 3;
+    DELETE FROM log WHERE entry = concat(token, other, bytes, moment, flag) AND at = CURRENT_TIMESTAMP;
+    same := same AND FOUND;
+END $$;
+
+CREATE FUNCTION dawdle(rounds int) RETURNS void LANGUAGE plpgsql AS $$
+BEGIN
+    INSERT INTO orders (id) VALUES (rounds);
+    UPDATE stock SET free = 0;
+    FOR i IN 1 .. rounds LOOP
+        BEGIN
+            PERFORM pg_sleep(0.02);
+        EXCEPTION WHEN OTHERS THEN NULL;
+        END;
+    END LOOP;
+END $$;
+
 CREATE ROLE clerk;
 GRANT SELECT (id), INSERT, UPDATE ON orders, lines TO clerk;
 GRANT INSERT ON log TO clerk;
