@@ -57,12 +57,11 @@ func runOnce(ctx context.Context, stores *store.Set, groupName, target string) (
 		return nil, err
 	}
 	m.checkBonds()
-	m.checkFunctions()
 	m.checkUnread()
 	m.checkNumbers()
 	m.checkViews()
 	for _, step := range []func(context.Context) error{
-		m.awaitStores, m.checkForeignKeys, m.checkTables, m.checkMaterializedViews, m.checkHidden, m.checkDispatchedLocks, m.checkEventTriggers, m.checkStores, m.checkFeeds, m.checkTraffic, m.checkHot,
+		m.awaitStores, m.checkFunctions, m.checkForeignKeys, m.checkTables, m.checkMaterializedViews, m.checkHidden, m.checkDispatchedLocks, m.checkEventTriggers, m.checkStores, m.checkFeeds, m.checkTraffic, m.checkHot,
 		m.checkDirectClients, m.estimate,
 	} {
 		if err := step(ctx); err != nil {
@@ -70,6 +69,8 @@ func runOnce(ctx context.Context, stores *store.Set, groupName, target string) (
 		}
 	}
 	m.report.sort()
+	m.report.nameBlockers()
+	m.priceBorders()
 	return m.report, nil
 }
 

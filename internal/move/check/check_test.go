@@ -62,7 +62,7 @@ func TestSchemaFindings(t *testing.T) {
 	clean, passed := run(t, c, "clean")
 	assert.True(t, passed)
 	assert.ElementsMatch(t, []string{
-		"view public.named_orders", "view public.nested", "function public.run(q text)",
+		"view public.named_orders", "view public.nested",
 		"foreign key orders_customer_fkey, from public.orders to public.customers",
 	}, subjects(&clean, check.Costs))
 	assert.EqualValues(t, 5000, clean.Estimate.Rows)

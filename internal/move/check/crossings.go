@@ -24,17 +24,16 @@ func Crossings(ctx context.Context, stores *store.Set, groupName string) ([]Cros
 		return nil, err
 	}
 	m.checkBonds()
-	m.checkFunctions()
 	m.checkUnread()
 	m.checkViews()
-	for _, step := range []func(context.Context) error{m.checkForeignKeys, m.checkMaterializedViews, m.checkTraffic} {
+	for _, step := range []func(context.Context) error{m.checkFunctions, m.checkForeignKeys, m.checkMaterializedViews, m.checkTraffic} {
 		if err := step(ctx); err != nil {
 			return nil, fmt.Errorf("list the crossings of group %s: %w", groupName, err)
 		}
 	}
 	m.report.sort()
 	all := []Crossing{}
-	for _, f := range m.report.Findings {
+	for _, f := range slices.DeleteFunc(m.report.Findings, func(f Finding) bool { return f.Kind == isolationKind }) {
 		all = append(all, Crossing{strings.Join(strings.Fields(f.Kind+" "+cmp.Or(f.identity, f.Subject)), " "), f})
 	}
 	cost := func(c Crossing) float64 { return c.PerSecond * max(c.Rows, 1) }

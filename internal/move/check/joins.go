@@ -41,12 +41,16 @@ func (m *move) judgeFetch(ctx context.Context, ask *planners, f *Finding, seen t
 		return
 	}
 	if time.Since(ask.began) > estimating {
+		f.Verdict = NoEstimate
 		f.Detail += " The router fetches the rows that it needs from the other stores. There are too many more frequent statements to estimate them."
 		return
 	}
 	forecast, err := m.foresee(ctx, ask, s, false)
 	if err != nil && !errors.Is(err, errForeignCode) { // a value by itself is taken for text, which the depth in a recursive CTE is not
 		forecast, err = m.foresee(ctx, ask, s, true)
+	}
+	if err != nil {
+		f.Verdict, f.Action = NoEstimate, "Time it with `cleave trial` before the flip."
 	}
 	if errors.Is(err, errForeignCode) {
 		f.Detail += " The router fetches the rows that it needs from the other stores. They were not estimated, because " + errForeignCode.Error() + "."
@@ -151,8 +155,20 @@ func withUnknownValues(s analyze.Statement, selectsNumbers bool) (sql string, pa
 			n.Node = pg.MakeAConstIntNode(value, 0).Node
 		}
 	}
+	keywords := map[*pg.Node]bool{} // that the grammar has made strings of
 	analyze.Walk(tree, func(m proto.Message) bool {
 		switch n := m.(type) {
+		case *pg.FuncCall:
+			switch _, name := analyze.SplitName(n.Funcname); {
+			case n.Funcformat != pg.CoercionForm_COERCE_SQL_SYNTAX:
+			case name == "extract" && n.Args[0].GetAConst().GetSval().GetSval() == "0": // it was a string
+				n.Args[0] = pg.MakeAConstStrNode("epoch", 0)
+				fallthrough
+			case name == "extract":
+				keywords[n.Args[0]] = true
+			case strings.Contains(name, "normalize") && len(n.Args) > 1:
+				keywords[n.Args[1]] = true
+			}
 		case *pg.SelectStmt:
 			number(n.LimitCount, pageSize)
 			number(n.LimitOffset, 0)
@@ -172,7 +188,7 @@ func withUnknownValues(s analyze.Statement, selectsNumbers bool) (sql string, pa
 			if operand := n.GetAExpr().GetRexpr(); n.GetAExpr().GetLexpr() == nil && operand.GetAConst() != nil {
 				n.Node = operand.Node // a negative number
 			}
-			if n.GetAConst().GetSval() != nil {
+			if n.GetAConst().GetSval() != nil && !keywords[n] {
 				n.Node = pg.MakeParamRefNode(0, 0).Node
 			}
 		}

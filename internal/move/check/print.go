@@ -14,6 +14,7 @@ import (
 // A summary fits a screen of this size, of which blockers may take most.
 const (
 	screenWidth, screenRows = 120, 40
+	bordersShown            = 2
 	mostSections            = 3
 	fewestRows              = 7  // for each section
 	frameRows               = 14 // for all but the findings
@@ -22,11 +23,12 @@ const (
 
 // Print writes what blocks and what costs most, in a screen.
 func (r *Report) Print(w io.Writer) {
-	r.printHead(w)
-	shown := [][]Finding{r.With(BlocksMove), r.With(BlocksFlip), hotFindings(r.Hot), r.With(Costs)}
+	borders := r.Borders[:min(len(r.Borders), bordersShown)]
+	r.printHead(w, borders)
+	shown := [][]Finding{r.With(BlocksMove), r.With(BlocksFlip), r.With(NoEstimate), hotFindings(r.Hot), r.With(Costs)}
 	shown = slices.DeleteFunc(shown, func(alike []Finding) bool { return len(alike) == 0 })
 	shown = shown[:min(len(shown), mostSections)]
-	rows := screenRows - frameRows
+	rows := screenRows - frameRows - len(borders)
 	for i, alike := range shown {
 		rows -= printSome(w, alike, rows-fewestRows*(len(shown)-1-i))
 	}
@@ -37,7 +39,7 @@ func (r *Report) Print(w io.Writer) {
 
 // PrintAll writes every finding in full.
 func (r *Report) PrintAll(w io.Writer) {
-	r.printHead(w)
+	r.printHead(w, r.Borders)
 	for _, v := range verdicts {
 		printEach(w, r.With(v))
 	}
@@ -54,7 +56,7 @@ func printEach(w io.Writer, findings []Finding) {
 	}
 }
 
-func (r *Report) printHead(w io.Writer) {
+func (r *Report) printHead(w io.Writer, borders []Border) {
 	move, flip := len(r.With(BlocksMove)), len(r.With(BlocksFlip))
 	switch {
 	case move > 0:
@@ -67,11 +69,15 @@ func (r *Report) printHead(w io.Writer) {
 	if len(r.Findings) == 0 {
 		fmt.Fprintln(w, "Nothing crosses the border.")
 	} else {
-		fmt.Fprintf(w, "Findings: %d block the move, %d block the flip, %d are kept at a cost, %d are kept.\n", move, flip, len(r.With(Costs)), len(r.With(Kept)))
+		fmt.Fprintf(w, "Findings: %d block the move, %d block the flip, %d have no estimate, %d are kept at a cost, %d are kept.\n",
+			move, flip, len(r.With(NoEstimate)), len(r.With(Costs)), len(r.With(Kept)))
 	}
 	e := r.Estimate
 	fmt.Fprintf(w, "Its %d tables have about %d rows. The copy needs %s on each node of %s, and about %s to %s.\n",
 		e.Tables, e.Rows, size(e.DiskBytes), r.To, duration(e.MinSeconds), duration(e.MaxSeconds))
+	for _, b := range borders {
+		fmt.Fprintln(w, b)
+	}
 }
 
 // printSome writes the first findings and then one of each other kind, as far as the rows allow, and counts the rest.

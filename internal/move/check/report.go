@@ -2,11 +2,14 @@ package check
 
 import (
 	"cmp"
+	"errors"
 	"fmt"
+	"hash/crc32"
 	"slices"
 	"strings"
 
 	"cleave/internal/move/traffic"
+	"cleave/internal/sql/catalog"
 )
 
 // Verdict says what a move does to something that applications rely on.
@@ -16,11 +19,12 @@ type Verdict string
 const (
 	BlocksMove Verdict = "blocks the move"
 	BlocksFlip Verdict = "blocks the flip"
+	NoEstimate Verdict = "no estimate" // it works, unless it fetches too much
 	Costs      Verdict = "kept at this cost"
 	Kept       Verdict = "kept"
 )
 
-var verdicts = []Verdict{BlocksMove, BlocksFlip, Costs, Kept}
+var verdicts = []Verdict{BlocksMove, BlocksFlip, NoEstimate, Costs, Kept}
 
 // Finding is one thing that crosses the group's border, or that stands in the way.
 type Finding struct {
@@ -29,15 +33,17 @@ type Finding struct {
 	Subject string  `json:"subject"`
 	Detail  string  `json:"detail"`
 	Action  string  `json:"action,omitempty"` // what to do
+	Name    string  `json:"name,omitempty"`   // of one that blocks, for --force
 
 	Application string  `json:"application,omitempty"`
 	PerSecond   float64 `json:"per_second,omitempty"`
 	Rows        float64 `json:"rows,omitempty"` // that each run would fetch, if its tables are large
 
-	identity string // a Subject that names no store
-	headline string // a shorter Subject
-	refused  bool   // it is recorded traffic that routers would refuse
-	uses     int64  // that the routers have counted, which ranks what has no rate yet
+	across   []*catalog.Relation // the tables between which each use pays
+	identity string              // a Subject that names no store
+	headline string              // a shorter Subject
+	refused  bool                // it is recorded traffic that routers would refuse
+	uses     int64               // that the routers have counted, which ranks what has no rate yet
 }
 
 func (f Finding) String() string {
@@ -47,6 +53,9 @@ func (f Finding) String() string {
 	}
 	if f.PerSecond > 0 {
 		s += fmt.Sprintf(" (%.4g a second)", f.PerSecond)
+	}
+	if f.Name != "" {
+		s += " [" + f.Name + "]"
 	}
 	s += "\n    " + f.Detail
 	if f.Action != "" {
@@ -71,6 +80,7 @@ type Report struct {
 	To       string    `json:"to"`
 	Findings []Finding `json:"findings"` // the worst first, and of those the most frequent
 	Estimate Estimate  `json:"estimate"`
+	Borders  []Border  `json:"borders"`
 
 	Hot []traffic.Standing `json:"hot"` // of the transactions that write the group
 }
@@ -85,6 +95,28 @@ func (r *Report) sort() {
 		return cmp.Or(cmp.Compare(slices.Index(verdicts, a.Verdict), slices.Index(verdicts, b.Verdict)),
 			cmp.Compare(b.PerSecond, a.PerSecond), cmp.Compare(b.uses, a.uses))
 	})
+}
+
+// nameBlockers gives each a name that it has in every report.
+func (r *Report) nameBlockers() {
+	for i, f := range r.Findings {
+		if f.Verdict == BlocksMove || f.Verdict == BlocksFlip {
+			r.Findings[i].Name = fmt.Sprintf("%08x", crc32.ChecksumIEEE(fmt.Appendln(nil, f.Kind, f.Subject, f.Application)))
+		}
+	}
+}
+
+// Waive returns a check's error without the findings of these names, and nil if it has no others.
+func Waive(err error, names []string) error {
+	blocked, ok := errors.AsType[*BlockedError](err)
+	if !ok {
+		return err
+	}
+	rest := slices.DeleteFunc(slices.Clone(blocked.Findings), func(f Finding) bool { return slices.Contains(names, f.Name) })
+	if len(rest) == 0 {
+		return nil
+	}
+	return &BlockedError{blocked.Group, blocked.To, rest}
 }
 
 // With returns the findings that have one of the verdicts.
@@ -118,6 +150,7 @@ func (r *Report) Err() error { return r.blocked(BlocksMove) }
 func (r *Report) FlipErr() error { return r.blocked(BlocksMove, BlocksFlip) }
 
 func (r *Report) blocked(by ...Verdict) error {
+	r.nameBlockers()
 	if findings := r.With(by...); len(findings) > 0 {
 		return &BlockedError{r.Group, r.To, findings}
 	}

@@ -45,6 +45,7 @@ func (m *move) checkForeignKeys(ctx context.Context) error {
 		default:
 			f.Detail = fmt.Sprintf("Routers enforce it. A new row of %s costs a round trip to store %s, unless its transaction inserted the parent. "+
 				"A delete from %s commits in both stores.", k.Child.Name, m.storeOf(k.Parent).Name, k.Parent.Name)
+			f.across = []*catalog.Relation{k.Child, k.Parent}
 			for _, s := range seen { // its rate is at most that of the child's writers
 				if s.Shape == "" && slices.Contains(s.Writes, k.Child.Root.Qualified) {
 					f.count(s)
@@ -74,7 +75,12 @@ var (
 )
 
 // checkFunctions finds the functions that stay in one store and still behave differently.
-func (m *move) checkFunctions() {
+func (m *move) checkFunctions(ctx context.Context) error {
+	seen, err := m.loadTraffic(ctx)
+	if err != nil {
+		return err
+	}
+	reached := m.reachedFunctions(seen)
 	for _, f := range m.ownFunctions() {
 		plan := m.analyzer.Routine(f, m.path)
 		crossing := plan.Notes && slices.ContainsFunc(plan.Writes, m.hasCrossingKey)
@@ -89,7 +95,7 @@ func (m *move) checkFunctions() {
 			finding.Action = "Handle the error in the application, or put the key's tables in one group."
 		case crossing && catchesAll.MatchString(f.Source):
 			finding.Detail = "Its WHEN OTHERS cannot catch the violation of a foreign key between stores. The client gets SQLSTATE 0A000 instead."
-		case plan.Opaque:
+		case plan.Opaque && (slices.Contains(reached, f.Name) || slices.ContainsFunc(tablesOf(plan), m.moves)):
 			finding.Detail = "Not all of its tables can be seen, because of dynamic SQL or its language. A call that reaches a table of another store fails."
 			finding.Action = "Make sure that each call stays in one store."
 		default:
@@ -97,6 +103,7 @@ func (m *move) checkFunctions() {
 		}
 		m.add(finding)
 	}
+	return nil
 }
 
 // hasCrossingKey says whether routers will enforce a key of the table because of this move.

@@ -18,19 +18,36 @@ import (
 
 const longestHeadline = 160 // characters
 
-func (m *move) checkTraffic(ctx context.Context) error {
+func (m *move) loadTraffic(ctx context.Context) ([]traffic.Seen, error) {
 	seen, err := traffic.Load(ctx, m.stores)
 	if err != nil {
-		return err
+		return nil, err
 	}
 	unusual, err := traffic.LoadUnusual(ctx, m.stores)
+	return slices.Concat(seen, unusual), err
+}
+
+func (m *move) checkTraffic(ctx context.Context) error {
+	seen, err := m.loadTraffic(ctx)
 	if err != nil {
 		return err
 	}
 	ask := newPlanners(m.stores)
 	defer ask.close(ctx)
 	index := map[[4]string]int{}
-	for _, s := range slices.Concat(seen, unusual) {
+	note := func(f Finding, s traffic.Seen) {
+		if f.Application = s.Application; f.Verdict == "" {
+			return
+		}
+		// Transactions that differ only in what they read are one finding.
+		same := [...]string{string(f.Verdict), f.Application, f.Subject, f.Detail}
+		if _, ok := index[same]; !ok {
+			index[same] = len(m.report.Findings)
+			m.add(f)
+		}
+		m.report.Findings[index[same]].count(s)
+	}
+	for _, s := range seen {
 		var f Finding
 		switch {
 		case s.Dropped:
@@ -48,16 +65,8 @@ func (m *move) checkTraffic(ctx context.Context) error {
 			f.Detail += fmt.Sprintf(" It was last seen at %s.", s.Last.Format("2006-01-02 15:04 MST"))
 			f.Action += fmt.Sprintf(" Then run `cleave check --forget-traffic --application %q`.", s.Application)
 		}
-		if f.Application = s.Application; f.Verdict == "" {
-			continue
-		}
-		// Transactions that differ only in what they read are one finding.
-		same := [...]string{string(f.Verdict), f.Application, f.Subject, f.Detail}
-		if _, ok := index[same]; !ok {
-			index[same] = len(m.report.Findings)
-			m.add(f)
-		}
-		m.report.Findings[index[same]].count(s)
+		note(f, s)
+		note(m.judgeRepeatable(s.Pattern), s)
 	}
 	return nil
 }
@@ -106,7 +115,7 @@ func (m *move) judgeStatement(ctx context.Context, ask *planners, seen traffic.S
 		return Finding{}
 	}
 	f := Finding{Verdict: Costs, Kind: "statement", Subject: p.Shape, Detail: fmt.Sprintf("It uses %s.", m.where(tables))}
-	f.headline = analyze.Abridge(p.Shape, longestHeadline)
+	f.headline, f.across = analyze.Abridge(p.Shape, longestHeadline), tables
 	var refusal string
 	if revived {
 		if spans, err := m.survey().Statement(statement); spans && err == nil {
@@ -217,6 +226,9 @@ func (m *move) judgeTransaction(p traffic.Pattern) Finding {
 		f.Action = "Keep those to one store of the transaction."
 	case len(writers) > 1:
 		f.Verdict, f.Detail = Costs, fmt.Sprintf("It commits in %d stores, all or nothing, which takes three replicated writes in a row instead of one.", len(writers))
+		if m.cuts(written) {
+			f.across = written
+		}
 		f.Subject, f.identity = "on "+m.where(m.named(p.Writes)), onTables(m.named(p.Writes))
 	default:
 		f.Verdict, f.Detail = Kept, "It writes one store at most, and commits there alone."

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"strings"
 	"time"
 
 	"cleave/internal/base/config"
@@ -204,10 +205,11 @@ func (v *Verdict) Err(name string) error {
 
 // FlipOptions say which way a flip goes and how.
 type FlipOptions struct {
-	Reverse  bool // back to the store that the move began in
-	Force    bool // although traffic was seen that would be refused afterwards
-	Evict    bool // roll back slow writers, if the group is never without one
-	Withdraw bool // take back a flip that is waiting
+	Reverse  bool   // back to the store that the move began in
+	Force    bool   // although traffic was seen that would be refused afterwards
+	Waived   string // the names of the findings that are not to block it, with commas between
+	Evict    bool   // roll back slow writers, if the group is never without one
+	Withdraw bool   // take back a flip that is waiting
 
 	CarryFeeds bool // have the group's publications go on in the other store
 }
@@ -251,9 +253,10 @@ func (j *Job) askFlip(name string, o FlipOptions) error {
 	case j.Flip.Pending && j.Flip.To != to:
 		return fmt.Errorf("a flip to %s is waiting; let it end, or take it back with `cleave flip %s --withdraw`", j.Flip.To, name)
 	case j.Flip.Pending:
+		j.Flip.Waived = strings.Trim(j.Flip.Waived+","+o.Waived, ",")
 		j.Flip.Force, j.Flip.Evict, j.Flip.CarryFeeds = j.Flip.Force || o.Force, j.Flip.Evict || o.Evict, j.Flip.CarryFeeds || o.CarryFeeds
 	default:
-		j.Flip = FlipRequest{Serial: j.Flip.Serial + 1, To: to, Force: o.Force, Evict: o.Evict, CarryFeeds: o.CarryFeeds, Pending: true}
+		j.Flip = FlipRequest{Serial: j.Flip.Serial + 1, To: to, Force: o.Force, Waived: o.Waived, Evict: o.Evict, CarryFeeds: o.CarryFeeds, Pending: true}
 	}
 	j.Unforced = j.Unforced && !o.Force
 	return nil

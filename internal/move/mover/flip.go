@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"strings"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -218,8 +219,9 @@ func (l *leg) checkBlockers(ctx context.Context, asked Job) error {
 	} else {
 		err = check.Flip(ctx, l.stores, l.name, l.follower.Name)
 	}
+	err = check.Waive(err, strings.Split(asked.Flip.Waived, ","))
 	if _, blocked := errors.AsType[*check.BlockedError](err); blocked {
-		return &cutover.RefusalError{Err: fmt.Errorf("%w\n`cleave %s %s --force` flips all the same", err, command, l.name)}
+		return &cutover.RefusalError{Err: fmt.Errorf("%w\n`cleave %s %s --force` flips all the same, and --force=NAME passes only the finding with that name", err, command, l.name)}
 	}
 	return err
 }

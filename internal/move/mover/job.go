@@ -71,6 +71,7 @@ type FlipRequest struct {
 	Serial   int     `json:"serial"`
 	To       string  `json:"to"`
 	Force    bool    `json:"force"`
+	Waived   string  `json:"waived,omitempty"` // the names of findings, with commas between
 	Evict    bool    `json:"evict,omitempty"`
 	Pending  bool    `json:"pending"`
 	Withdraw bool    `json:"withdraw"`

@@ -63,6 +63,8 @@ type counter struct {
 
 // Transaction gathers what one transaction uses. Its zero value is ready.
 type Transaction struct {
+	Repeatable bool // it is REPEATABLE READ
+
 	uses      []use
 	temporary bool
 	asksID    bool
@@ -91,7 +93,7 @@ func (r *Recorder) Statement(tx *Transaction, application string, s analyze.Stat
 	for i, tables := range [...][]*catalog.Relation{plan.Writes, plan.Locks, plan.Reads, plan.Sequences} {
 		for _, t := range tables {
 			several, only = several || only != nil && only != t && (i < 3 || t.Group != only.Group), t
-			if u := (use{t, i < 2, plan.Notifies}); i < 3 && !slices.Contains(tx.uses, u) {
+			if u := (use{t, i < 2, plan.Notifies && plan.NotifiesBeside(t)}); i < 3 && !slices.Contains(tx.uses, u) {
 				tx.uses = append(tx.uses, u)
 			}
 		}
@@ -152,10 +154,12 @@ func (r *Recorder) RolledBack(tx *Transaction, application string) {
 
 // Committed counts a transaction, unless it only read one table. Held is how long the queue gave it hot rows.
 func (r *Recorder) Committed(tx *Transaction, application string, serializable bool, held time.Duration) {
-	if !slices.ContainsFunc(tx.uses, func(u use) bool { return u.writes || u.table != tx.uses[0].table || tx.temporary && u.notifies }) {
+	if !slices.ContainsFunc(tx.uses, func(u use) bool {
+		return u.writes || tx.Repeatable || u.table != tx.uses[0].table || tx.temporary && u.notifies
+	}) {
 		return
 	}
-	digest := maphash.Comparable(r.seed, [...]bool{serializable, tx.temporary, tx.asksID})
+	digest := maphash.Comparable(r.seed, [...]bool{serializable, tx.Repeatable, tx.temporary, tx.asksID})
 	for _, u := range tx.uses {
 		digest += maphash.Comparable(r.seed, u)
 	}
@@ -166,7 +170,7 @@ func (r *Recorder) Committed(tx *Transaction, application string, serializable b
 			Reads:        tx.tables(func(u use) bool { return !u.writes }),
 			Writes:       tx.tables(func(u use) bool { return u.writes }),
 			Notifying:    tx.tables(func(u use) bool { return u.notifies }),
-			Serializable: serializable, Temporary: tx.temporary, AsksID: tx.asksID,
+			Serializable: serializable, Repeatable: tx.Repeatable, Temporary: tx.temporary, AsksID: tx.asksID,
 		}
 	})
 }

@@ -31,11 +31,12 @@ type Pattern struct {
 	Keys        []string `json:"keys,omitempty"`      // the foreign keys of a statement that may commit, by KeyName
 
 	Serializable bool `json:"serializable,omitempty"`
-	Temporary    bool `json:"temporary,omitempty"` // the transaction uses temporary objects
-	Permanent    bool `json:"permanent,omitempty"` // the statement names tables that the catalog lacked, and no temporary one
-	AsksID       bool `json:"asks_id,omitempty"`   // the transaction takes its id, or some such number, from the first store
-	Defines      bool `json:"defines,omitempty"`   // the statement defines a temporary relation by permanent ones
-	Dropped      bool `json:"dropped,omitempty"`   // stands for all that a full router could not record
+	Repeatable   bool `json:"repeatable,omitempty"` // the transaction is REPEATABLE READ
+	Temporary    bool `json:"temporary,omitempty"`  // the transaction uses temporary objects
+	Permanent    bool `json:"permanent,omitempty"`  // the statement names tables that the catalog lacked, and no temporary one
+	AsksID       bool `json:"asks_id,omitempty"`    // the transaction takes its id, or some such number, from the first store
+	Defines      bool `json:"defines,omitempty"`    // the statement defines a temporary relation by permanent ones
+	Dropped      bool `json:"dropped,omitempty"`    // stands for all that a full router could not record
 
 	Hot *Hot `json:"hot,omitempty"` // with Shape, and with the Writes of its transaction
 }

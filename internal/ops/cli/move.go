@@ -110,7 +110,15 @@ func (a *app) flipping(reverse bool, use, short string) *cobra.Command {
 			"It goes on waiting if you interrupt the command; --withdraw takes it back.",
 	}
 	o := mover.FlipOptions{Reverse: reverse}
-	cmd.Flags().BoolVar(&o.Force, "force", false, "flip although some traffic would be refused afterwards, or logical replication be left behind")
+	cmd.Flags().BoolFunc("force", "flip although some traffic would be refused afterwards, or logical replication be left behind; --force=NAME,... passes only those findings",
+		func(value string) error {
+			if all, err := strconv.ParseBool(value); err == nil {
+				o.Force = all
+			} else {
+				o.Waived += "," + value
+			}
+			return nil
+		})
 	cmd.Flags().BoolVar(&o.Evict, "evict", false, "roll back slow writers, if the group is never without one")
 	cmd.Flags().BoolVar(&o.Withdraw, "withdraw", false, "take back a flip that is still waiting")
 	cmd.Flags().BoolVar(&o.CarryFeeds, "carry-feeds", false, "have the group's publications go on in the other store, and wait for their readers")

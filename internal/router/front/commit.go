@@ -100,6 +100,7 @@ func (s *session) forget(committed bool) {
 
 func (s *session) recordCommit(heldHotRows time.Duration) {
 	if s.Failures.Committed(); !s.Tx.Plain || s.Tx.Last.Writer {
+		s.Tx.Uses.Repeatable = s.Tx.Isolation == txn.RepeatableRead
 		s.Traffic.Committed(&s.Tx.Uses, s.Application(), s.Tx.Isolation == txn.Serializable, heldHotRows)
 	}
 }

@@ -152,7 +152,8 @@ type Plan struct {
 	Version int64    // of the catalog
 
 	inserts []*catalog.Relation
-	values  []int // which of the statement's literals a parameter can replace
+	quiet   []*catalog.Relation // see NotifiesBeside
+	values  []int               // which of the statement's literals a parameter can replace
 }
 
 // Flag is a memo that starts as false. Unlike an atomic.Bool, it can be copied with its plan.

@@ -36,6 +36,7 @@ func (a *analysis) top(tree *pg.Node) {
 	p.State.Facts = p.State.Facts || a.readsClass && p.Kind != DDL && (mayRead(tree, "relam") || mayRead(tree, "relispopulated") || ReadsClassRows(tree))
 	a.stateInStatement(tree)
 	a.timeOutOfSight()
+	a.findQuietCascades()
 	plain := p.Kind == CopyIn || p.Kind == Insert && isPlainInsert(tree.GetInsertStmt())
 	p.Blind = plain && len(p.Reads)+len(p.Locks) == 0 &&
 		!p.Opaque && !p.Unknown && !p.SystemCatalog && !p.Advisory && !p.LastValue

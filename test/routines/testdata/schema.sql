@@ -1,7 +1,7 @@
 -- Group east has orders and lines, group west has stock and holds, and the rest stays.
 CREATE TYPE mood AS ENUM ('calm', 'rushed');
 CREATE DOMAIN amount AS int CHECK (VALUE >= 0);
-CREATE TABLE log (n bigserial PRIMARY KEY, entry text, at timestamptz NOT NULL DEFAULT now());
+CREATE TABLE log (n bigserial PRIMARY KEY, entry text, at timestamptz NOT NULL DEFAULT CURRENT_TIMESTAMP);
 CREATE TABLE goods (id int PRIMARY KEY, price numeric(6, 2));
 CREATE TABLE orders (id int PRIMARY KEY, mood mood, code char(4), tags text[], body jsonb, weight float8, due interval, secret text, at timestamptz DEFAULT now());
 CREATE TABLE lines (id int PRIMARY KEY, order_id int REFERENCES orders, good int, quantity amount);
