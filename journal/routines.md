@@ -33,7 +33,7 @@ It is a `DO` block, so no catalog changes, and it needs no cleaning up. `interna
 An expression stays in the copy if its plan shows no table, time, setting or volatile function. So the copy comes the same way each time.
 
 A copy that stopped at every call would run n + 1 times. So it takes a write's count to be 1, and goes on. The router runs those calls only while the guess holds, or if the function never looks at `FOUND`.
-The checkout's triggers then run once each, and its function twice. `guessed_counts` turns that off.
+The checkout's triggers then run once each, and its function twice. `guessed_counts` turns that off. A trigger that only inserts what it is given needs no copy at all (`straight_triggers`).
 
 ## Keeping a trigger from firing
 
@@ -52,9 +52,10 @@ It hands over from the start of a move, since a flip could come between its deci
 In the order in which real schemas seem to need it:
 
 1. **`SECURITY DEFINER` and `SET` clauses.** Calls need the owner's role, which the client's connection cannot take. Events must then be signed too: today a forged one gains nothing.
-2. **Triggers that a cascade fires, on partitions, or deferred.** Stand-ins already fire in the right order for a cascade within a store. PostgreSQL 18 runs them as the table's owner.
+2. **Triggers that a cascade between stores fires, on partitions, or beside a deferrable one.** By reading, those still block EverShop's catalog, and none of its orders' or inventory's.
+   PostgreSQL 18 fires a cascade's triggers as the table's owner. Another role then gets `0A000`, which `check` does not foresee.
 3. **Dynamic SQL.** `EXECUTE` is a call whose text is an argument. What is missing is a verdict for `check`.
-4. **Sets** (`RETURN NEXT`, `RETURN QUERY`), `CALL`, `EXECUTE` of a prepared statement, and a call inside a larger statement.
+4. **Sets** (`RETURN NEXT`, `RETURN QUERY`), `CALL`, and a call inside a larger statement.
 5. **`BEFORE` triggers.** They must answer in mid-statement, so only waiting, or fetching what they read beforehand, can serve them.
 6. **A transaction that has run DDL.** Its new triggers have no stand-ins until it commits.
 7. **Batches.** A call is never deferred, since a deferred statement keeps a place in the client's output. So these checkouts hold their hot rows.

@@ -86,7 +86,7 @@ func newPair(t *testing.T) *pair {
 	}
 	p.routed, p.plain = connect(t, p.cluster.DSN(0)), connect(t, "postgres://app:app@"+server.Addr+"/app?sslmode=disable")
 	p.must(read(t, "schema.sql"))
-	p.cluster.Run("group", "create", "east", "--owner", "east", "--tables", "orders,lines")
+	p.cluster.Run("group", "create", "east", "--owner", "east", "--tables", "orders,lines,parcels,boxes")
 	p.cluster.Run("group", "create", "west", "--owner", "west", "--tables", "stock,holds")
 	return p
 }

@@ -9,6 +9,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"cleave/internal/base/shortcut"
 	"cleave/internal/testkit/clustertest"
 	"cleave/internal/testkit/pgtest"
 )
@@ -36,7 +37,7 @@ func TestCasesAtEachStageOfAMove(t *testing.T) {
 	p.playCases("in three stores")
 	p.cluster.Run("reverse", "east")
 	p.cluster.Run("finish", "west", "--yes")
-	p.routed.extended, p.plain.extended = false, false
+	p.routed, p.plain.extended = connect(t, clustertest.Without(shortcut.GuessedCounts|shortcut.StraightTriggers, p.cluster.DSN(0))), false
 	p.playCases("after a reversal and a finish")
 }
 

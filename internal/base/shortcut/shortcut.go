@@ -38,6 +38,7 @@ const (
 	SharedJoins                       // each join has its own transactions; nor can it be tallied
 	SharedCuts                        // a REPEATABLE READ transaction begins in every store, while its router holds their gates
 	GuessedCounts                     // a function that spans stores runs again after each of its statements
+	StraightTriggers                  // a trigger that spans stores and only inserts has its copy run too
 	LocalSettings                     // a store answers SET LOCAL
 	Deferral                          // no statement is answered early, so a transaction holds its hot rows
 	CopiedRehearsals                  // an insert is rehearsed, and takes no answer from another transaction's rehearsal
@@ -51,7 +52,7 @@ const (
 
 var names = []string{
 	"plain_program", "kept_plans", "pipelined_reads", "pipelined_writes", "shared_reads", "optimistic_reads", "listed_reads", "inserts_ahead",
-	"updates_ahead", "optimistic_joins", "tallies", "shared_joins", "shared_cuts", "guessed_counts", "local_settings", "deferral", "copied_rehearsals", "branches", "guests", "inserts_with_commit",
+	"updates_ahead", "optimistic_joins", "tallies", "shared_joins", "shared_cuts", "guessed_counts", "straight_triggers", "local_settings", "deferral", "copied_rehearsals", "branches", "guests", "inserts_with_commit",
 	"reads_with_flush",
 }
 

@@ -31,6 +31,7 @@ type Copy struct {
 	calls           []*call
 	blocks          []*block
 	body            string // has a mark for each part that depends on the types of a call's results
+	straight        bool   // see runStraight
 	countsMatter    bool   // it looks at FOUND or ROW_COUNT
 	assignsTimes    bool   // it may make a time of a text, which a store would read by its own clock
 }
@@ -97,6 +98,7 @@ func (c *Copy) make(cache *analyze.Cache, path []string) error {
 	if w.err == nil && w.at < len(w.tokens) {
 		w.fail("has text after its last END")
 	}
+	c.straight = w.err == nil && w.isStraight()
 	c.body = fmt.Sprintf("<<%s>> DECLARE %s BEGIN %s %s END;", quote(c.function.Name), declarations, body, w.ending())
 	return w.err
 }

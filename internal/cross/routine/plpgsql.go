@@ -20,11 +20,12 @@ type writer struct {
 	at     int
 	err    error // the first obstacle, after which no token is left
 
-	scope  map[string]variable
-	block  *block
-	hasOut bool   // the function has OUT parameters
-	ahead  string // the calls that must come ahead of the statement that is being written
-	count  string // what ROW_COUNT is, if the last statement has set that
+	scope   map[string]variable
+	block   *block
+	written int    // statements, blocks included
+	hasOut  bool   // the function has OUT parameters
+	ahead   string // the calls that must come ahead of the statement that is being written
+	count   string // what ROW_COUNT is, if the last statement has set that
 }
 
 type variable struct {
@@ -114,7 +115,7 @@ func (w *writer) statements() string {
 
 func (w *writer) statement() string {
 	count := w.count
-	w.count = ""
+	w.count, w.written = "", w.written+1
 	if w.at < len(w.tokens) && w.tokens[w.at].Name && slices.Contains([]string{":", "=", "[", "."}, w.peek(1)) {
 		if _, known := w.scope[w.tokens[w.at].Text]; known || w.tokens[w.at].Text == w.function.Name {
 			return w.assignment()

@@ -10,6 +10,7 @@ import (
 	"github.com/jackc/pgx/v5/pgconn"
 	"github.com/jackc/pgx/v5/pgproto3"
 
+	"cleave/internal/base/shortcut"
 	"cleave/internal/pg/literal"
 	"cleave/internal/pg/sqlstate"
 	"cleave/internal/pg/wire"
@@ -27,8 +28,8 @@ type Session interface {
 	Catch(error) *pgconn.PgError
 	// TypeName returns a result's type as SQL.
 	TypeName(oid uint32) (string, error)
-	// Guesses says whether a copy may run on past calls that have yet to be answered.
-	Guesses() bool
+	// Takes says whether the session has a shortcut.
+	Takes(shortcut.Set) bool
 }
 
 // Answer is a call's.
@@ -68,7 +69,12 @@ func (r *run) finish(checks ...wire.Query) ([][]byte, error) {
 	if err == nil {
 		return outputs, r.leave(nil)
 	}
-	return nil, located(err, func(where string) string { return strings.TrimSpace(where + "\n" + r.frame()) })
+	return nil, r.within(err)
+}
+
+// within adds the function to an error's context.
+func (r *run) within(err error) error {
+	return located(err, func(where string) string { return strings.TrimSpace(where + "\n" + r.frame()) })
 }
 
 func (r *run) frame() string { return "PL/pgSQL function " + r.function.Name + "()" }
@@ -90,7 +96,7 @@ func (r *run) repeat(checks []wire.Query) ([][]byte, error) {
 			return nil, sqlstate.Errorf(sqlstate.Unsupported, "function %s uses several stores, and may assign 'now' or its like to a variable", r.function.Name)
 		}
 		known, guesses := len(r.counts), 0
-		if r.session.Guesses() {
+		if r.session.Takes(shortcut.GuessedCounts) {
 			guesses = max(minGuesses, known)
 		}
 		notices, failure := r.session.Evaluate(append(checks,

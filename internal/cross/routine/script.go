@@ -48,14 +48,10 @@ const (
 	script = `DO %[1]s DECLARE
 cleave_values pg_catalog.varchar[] := pg_catalog.current_setting('cleave.values');
 cleave_counts pg_catalog.int8[] := pg_catalog.current_setting('cleave.counts');
-cleave_exact pg_catalog.bool := pg_catalog.set_config('cleave.values', '', true) = ''
-    AND pg_catalog.current_setting('extra_float_digits')::pg_catalog.int4 > 0 AND pg_catalog.current_setting('array_nulls') = 'on';
+cleave_ready pg_catalog.bool := pg_catalog.set_config('cleave.values', '', true) = '' AND cleave.require_exact_text();
 cleave_known pg_catalog.int4 := %[2]d; cleave_last pg_catalog.int4 := %[3]d; cleave_next pg_catalog.int4 := %[4]d; cleave_n pg_catalog.int4 := 0;
 cleave_count pg_catalog.int8; %[5]s
 BEGIN
-IF NOT cleave_exact THEN
-    RAISE feature_not_supported USING MESSAGE = 'code that uses several stores needs extra_float_digits above 0, and array_nulls';
-END IF;
 %[6]s
 EXCEPTION WHEN OTHERS OR assert_failure THEN
     IF cleave_n <= cleave_known THEN RAISE; END IF;

@@ -10,6 +10,7 @@ import (
 
 	"github.com/jackc/pgx/v5/pgconn"
 
+	"cleave/internal/base/shortcut"
 	"cleave/internal/pg/literal"
 	"cleave/internal/pg/sqlstate"
 	"cleave/internal/sql/analyze"
@@ -42,17 +43,15 @@ func Judge(c *analyze.Cache, p *analyze.Plan) error {
 func judge(c *analyze.Cache, p *analyze.Plan) error {
 	switch {
 	case len(p.AfterTriggers) > 0:
-		return fmt.Errorf("trigger %s on %s is fired by a function, a rule, a cascade or TRUNCATE", p.AfterTriggers[0].Name, p.AfterTriggers[0].Table)
+		return fmt.Errorf("trigger %s on %s is fired by a function, a rule or TRUNCATE", p.AfterTriggers[0].Name, p.AfterTriggers[0].Table)
 	case p.Kind < analyze.Select || p.Kind > analyze.CopyIn:
 		return errors.New("the statement is no plain write")
 	case p.Opaque || p.SessionState || p.Unknown || p.State.ComputesRead || len(p.Drifted) > 0:
 		return errors.New("the statement or a BEFORE trigger has dynamic SQL, a temporary table or a change of settings")
 	}
-	cascades := cascadesOf(p.Changes)
-	for _, change := range cascades {
-		if slices.ContainsFunc(change.Table.Triggers, func(t *catalog.Trigger) bool { return !t.Before && t.Events&eventOf(change) != 0 }) {
-			return fmt.Errorf("a cascade fires an AFTER trigger of %s", change.Table)
-		}
+	late, err := usedByCascades(c, p)
+	if err != nil {
+		return err
 	}
 	for _, t := range p.Handed {
 		switch table := t.Table; {
@@ -69,12 +68,29 @@ func judge(c *analyze.Cache, p *analyze.Plan) error {
 		if key := mayMend(c.Routine(t.Function, p.Path), p); key != "" {
 			return fmt.Errorf("trigger %s may mend a violation of %s before PostgreSQL would look for that", t.Name, key)
 		}
-		reach := reachOf(c, t, p.Path)
-		if i := slices.IndexFunc(cascades, func(change analyze.Change) bool { return slices.Contains(reach, change.Table.Root) }); i >= 0 {
-			return fmt.Errorf("trigger %s uses %s, which a cascade changes", t.Name, cascades[i].Table)
+		reach := tablesOf(c.Routine(t.Function, p.Path))
+		if i := slices.IndexFunc(reach, func(table *catalog.Relation) bool { return slices.Contains(late, table) }); i >= 0 {
+			return fmt.Errorf("trigger %s uses %s, which a cascade uses too", t.Name, reach[i])
 		}
 	}
 	return nil
+}
+
+// usedByCascades returns the tables that PostgreSQL would use between a statement's triggers, and that are now used ahead of them all.
+func usedByCascades(c *analyze.Cache, p *analyze.Plan) (tables []*catalog.Relation, _ error) {
+	for _, change := range cascadesOf(p.Changes) {
+		tables = append(tables, change.Table.Root)
+		for _, t := range change.Table.Triggers {
+			switch {
+			case t.Events&eventOf(change.Change) == 0:
+			case t.Before:
+				tables = append(tables, tablesOf(c.Routine(t.Function, p.Path))...)
+			case change.apart:
+				return nil, fmt.Errorf("a cascade between stores fires an AFTER trigger of %s", change.Table)
+			}
+		}
+	}
+	return tables, nil
 }
 
 // mayMend returns a constraint that is checked among a statement's triggers, and whose violation one of those could take away.
@@ -114,9 +130,18 @@ func eventOf(change analyze.Change) catalog.Event {
 	return catalog.Update
 }
 
-// cascadesOf returns what foreign keys make of some changes, in any store.
-func cascadesOf(changes []analyze.Change) []analyze.Change {
-	all, seen := slices.Clone(changes), map[[2]any]bool{}
+// cascade is what a foreign key makes of a change.
+type cascade struct {
+	analyze.Change
+	apart bool // a router runs it, or one that has led to it
+}
+
+// cascadesOf returns those of some changes, in any store.
+func cascadesOf(changes []analyze.Change) (all []cascade) {
+	for _, change := range changes {
+		all = append(all, cascade{Change: change})
+	}
+	seen := map[[3]any]bool{}
 	for i := 0; i < len(all); i++ { // it grows
 		change := all[i]
 		for _, key := range slices.Concat(change.Table.ReferencedBy, change.Table.Root.ReferencedBy) {
@@ -125,9 +150,9 @@ func cascadesOf(changes []analyze.Change) []analyze.Change {
 				action = key.OnUpdate
 			}
 			sets := change.Deleted || slices.ContainsFunc(key.ParentColumns, func(c *catalog.Column) bool { return c.Generated || slices.Contains(change.Columns, c) })
-			if way := [2]any{key, change.Deleted}; sets && action != catalog.NoAction && action != catalog.Restrict && !seen[way] {
+			if way := [3]any{key, change.Deleted, change.apart}; sets && action != catalog.NoAction && action != catalog.Restrict && !seen[way] {
 				seen[way] = true
-				all = append(all, analyze.Change{Table: key.Child, Deleted: change.Deleted && action == catalog.Cascade, Columns: key.ChildColumns})
+				all = append(all, cascade{analyze.Change{Table: key.Child, Deleted: change.Deleted && action == catalog.Cascade, Columns: key.ChildColumns}, change.apart || key.StandIn})
 			}
 		}
 	}
@@ -142,14 +167,15 @@ func reachOf(c *analyze.Cache, t analyze.Trigger, path []string) []*catalog.Rela
 // note is a stand-in's.
 type note struct {
 	Schema, Table, Operation string
+	Role                     string   // that it would have run as
 	Arguments                []string // the last is the trigger's name
 	Old, New                 *string  // rows, or for a statement arrays of them
 }
 
 var errNote = sqlstate.Errorf(sqlstate.InsufficientPrivilege, "only cleave's own triggers may raise SQLSTATE %s", sqlstate.TriggerNote)
 
-// Fire runs the trigger that a notice tells of. The plan is the statement's, from Handed.
-func Fire(s Session, c *analyze.Cache, p *analyze.Plan, notice *pgconn.Notice) error {
+// Fire runs the trigger that a notice tells of. The plan is the statement's, from Handed, and so is the role.
+func Fire(s Session, c *analyze.Cache, p *analyze.Plan, role string, notice *pgconn.Notice) error {
 	var n note
 	if !isStandIns(notice) || json.Unmarshal([]byte(notice.Message), &n) != nil || len(n.Arguments) == 0 {
 		return errNote
@@ -160,6 +186,9 @@ func Fire(s Session, c *analyze.Cache, p *analyze.Plan, notice *pgconn.Notice) e
 	})
 	if i < 0 {
 		return sqlstate.Errorf(sqlstate.Retry, "trigger %q has fired, and the router did not expect that", name)
+	}
+	if n.Role != role { // as from PostgreSQL 18, in a cascade
+		return sqlstate.Errorf(sqlstate.Unsupported, "trigger %q uses several stores, and so cannot run as %q for another role's statement", name, n.Role)
 	}
 	t := p.Handed[i]
 	copied, err := copyOf(c, t.Function, t, p.Path)
@@ -181,6 +210,9 @@ func Fire(s Session, c *analyze.Cache, p *analyze.Plan, notice *pgconn.Notice) e
 	}
 	for _, input := range copied.inputs {
 		r.values = append(r.values, given[input.name])
+	}
+	if copied.straight && s.Takes(shortcut.StraightTriggers) {
+		return r.runStraight()
 	}
 	_, err = r.finish()
 	return err

@@ -2,6 +2,7 @@ package check
 
 import (
 	"errors"
+	"fmt"
 	"slices"
 	"strings"
 
@@ -29,44 +30,65 @@ func (s *schema) triggerObstacle(survey *routine.Survey, table *catalog.Relation
 	if t.Before || t.Instead || t.Deferrable || t.Events&catalog.Truncate != 0 {
 		return errors.New("it is no AFTER trigger, or is deferrable or for TRUNCATE")
 	}
-	var sets []string
-	for _, c := range table.Columns {
-		sets = append(sets, c.Quoted+" = DEFAULT")
+	writes := []write{{table, t.Events}}
+	for i := 0; i < len(writes); i++ { // it grows
+		for _, key := range writes[i].table.ForeignKeys {
+			w := write{key.Parent, causes(key, writes[i].events)}
+			if w.events != 0 && key.StandIn {
+				return fmt.Errorf("foreign key %s would fire it from another store", key.Name)
+			}
+			if w.events != 0 && !slices.Contains(writes, w) {
+				writes = append(writes, w)
+			}
+		}
 	}
-	for _, write := range []struct {
-		event catalog.Event
-		sql   string
-	}{
-		{catalog.Insert, "INSERT INTO " + table.Qualified + " DEFAULT VALUES"},
-		{catalog.Update, "UPDATE " + table.Qualified + " SET " + strings.Join(sets, ", ")},
-		{catalog.Delete, "DELETE FROM " + table.Qualified},
-	} {
-		if t.Events&write.event == 0 {
-			continue
-		}
-		if slices.ContainsFunc(table.ForeignKeys, func(key *catalog.ForeignKey) bool { return cascadeEvents(key)&write.event != 0 }) {
-			return errors.New("a foreign key's action fires it")
-		}
-		found, err := s.analyzer.Get(write.sql, s.path)
-		if err != nil {
-			return err
-		}
-		if spans, err := survey.Statement(found[0]); err != nil {
-			return err
-		} else if !spans {
-			return errors.New("it needs the first store, or its condition uses another")
+	for i, w := range writes {
+		for _, sql := range w.statements() {
+			found, err := s.analyzer.Get(sql, s.path)
+			if err != nil {
+				return err
+			}
+			if spans, err := survey.Statement(found[0]); err != nil {
+				return err
+			} else if !spans && i == 0 {
+				return errors.New("it needs the first store, or its condition uses another")
+			}
 		}
 	}
 	return nil
 }
 
-// cascadeEvents returns the ways in which a key's actions write its child.
-func cascadeEvents(key *catalog.ForeignKey) (events catalog.Event) {
+// write is some ways to write a table.
+type write struct {
+	table  *catalog.Relation
+	events catalog.Event
+}
+
+func (w write) statements() (all []string) {
+	var sets []string
+	for _, c := range w.table.Columns {
+		sets = append(sets, c.Quoted+" = DEFAULT")
+	}
+	if w.events&catalog.Insert != 0 {
+		all = append(all, "INSERT INTO "+w.table.Qualified+" DEFAULT VALUES")
+	}
+	if w.events&catalog.Update != 0 {
+		all = append(all, "UPDATE "+w.table.Qualified+" SET "+strings.Join(sets, ", "))
+	}
+	if w.events&catalog.Delete != 0 {
+		all = append(all, "DELETE FROM "+w.table.Qualified)
+	}
+	return all
+}
+
+// causes returns the ways to write a key's parent that lead to some of these in its child.
+func causes(key *catalog.ForeignKey, inChild catalog.Event) (events catalog.Event) {
 	acts := func(a catalog.Action) bool { return a != catalog.NoAction && a != catalog.Restrict }
-	if key.OnDelete == catalog.Cascade {
+	updates := inChild&catalog.Update != 0
+	if key.OnDelete == catalog.Cascade && inChild&catalog.Delete != 0 || key.OnDelete != catalog.Cascade && acts(key.OnDelete) && updates {
 		events = catalog.Delete
 	}
-	if acts(key.OnUpdate) || acts(key.OnDelete) && key.OnDelete != catalog.Cascade {
+	if acts(key.OnUpdate) && updates {
 		events |= catalog.Update
 	}
 	return events

@@ -66,7 +66,7 @@ type call struct {
 
 // dispatch runs a statement, sends its description and rows to the client, and returns its tag.
 func (s *session) dispatch(r *state.Request) (string, error) {
-	if r.AfterTriggers != nil || r.State.Calls {
+	if r.AfterTriggers != nil || r.State.Calls || r.Kind == analyze.Execute {
 		return s.dispatchTied(r)
 	}
 	return s.run(r, (*call).choose)

@@ -44,6 +44,9 @@ func (s *session) spans(st analyze.Statement) (function, triggers bool) {
 
 // dispatchTied is dispatch for a statement that may have such code. One that a router cannot run is still tried where its tables are.
 func (s *session) dispatchTied(r *state.Request) (string, error) {
+	if r.Kind == analyze.Execute && s.preparedSpans(r.Name) {
+		return s.runWithin(r, func() (string, error) { return s.expandAndDispatch(r) })
+	}
 	function, triggers := s.spans(r.Statement)
 	if !function && !triggers {
 		return s.run(r, (*call).choose)
@@ -59,6 +62,25 @@ func (s *session) dispatchTied(r *state.Request) (string, error) {
 		return tag, &explained
 	}
 	return tag, err
+}
+
+func (s *session) preparedSpans(name string) bool {
+	st := s.statements[name]
+	if st == nil || st.Plan == nil {
+		return false
+	}
+	latest, err := s.AnalyzeAgain(st.Statement)
+	function, triggers := s.spans(latest)
+	return err == nil && (function || triggers)
+}
+
+// expandAndDispatch runs an EXECUTE as the statement that it stands for.
+func (s *session) expandAndDispatch(r *state.Request) (string, error) {
+	expansion := program{admissionStage, beginStage, {Name: "execute", Enter: func(c *call) { c.Err = s.expandExecute(r) }}}
+	if _, err := s.run(r, func(*call) program { return expansion }); err != nil {
+		return "", err
+	}
+	return s.dispatch(r)
 }
 
 func (s *session) routineFor(r *state.Request, function bool) (work func() (string, error), obstacle error) {
@@ -156,7 +178,7 @@ func (s *session) fireAfter(r *state.Request, handed analyze.Statement) (string,
 		return "", sqlstate.Errorf(sqlstate.Retry, "could not serialize access: the statement's triggers have changed while it was under way")
 	}
 	for _, note := range h.Notes {
-		if err := routine.Fire(caller{s, r}, analyzer, handed.Plan, note); err != nil {
+		if err := routine.Fire(caller{s, r}, analyzer, handed.Plan, string(h.Began.Rows[0][0]), note); err != nil {
 			return "", err
 		}
 	}
@@ -281,4 +303,4 @@ func (c caller) TypeName(oid uint32) (name string, err error) {
 	return name, nil
 }
 
-func (c caller) Guesses() bool { return !c.s.Off.Has(shortcut.GuessedCounts) }
+func (c caller) Takes(which shortcut.Set) bool { return !c.s.Off.Has(which) }

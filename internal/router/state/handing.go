@@ -16,7 +16,7 @@ import (
 // Handing is what a statement that leaves its AFTER triggers to the router has come back with. See internal/cross/routine.
 type Handing struct {
 	Planned *analyze.Plan // whose triggers have been given their stand-ins
-	Began   wire.Result
+	Began   wire.Result   // has its role
 	Notes   []*pgconn.Notice
 	Bytes   int
 }
@@ -59,7 +59,7 @@ func (s *Session) QueueHanding(p *txn.Participant, r *Request) error {
 		s.bodies.Store(key, wanted)
 	}
 	*s.Handing = Handing{Planned: r.Plan}
-	p.Conn().QueueInto(new(wire.Text(`SELECT cleave.hand_triggers($1)`, s.Token())), &s.Handing.Began)
+	p.Conn().QueueInto(new(wire.Text(`SELECT current_user, cleave.hand_triggers($1)`, s.Token())), &s.Handing.Began)
 	return nil
 }
 

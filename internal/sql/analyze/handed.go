@@ -6,7 +6,7 @@ import (
 	"cleave/internal/sql/catalog"
 )
 
-// Handing returns a cache whose plans leave out the AFTER triggers that a statement itself fires, and list them in Handed.
+// Handing returns a cache whose plans leave out the AFTER triggers that a statement and its store's own cascades fire, and list them in Handed.
 func (c *Cache) Handing() *Cache { return c.handing() }
 
 func (c *Cache) newHanding() *Cache {
@@ -16,7 +16,7 @@ func (c *Cache) newHanding() *Cache {
 }
 
 func (a *analysis) hands(s scope, t *catalog.Trigger) bool {
-	return a.cache.hands && s.own && !s.acting && !s.stored && !t.Before && !t.Instead && !t.Deferrable && t.Events&catalog.Truncate == 0
+	return a.cache.hands && s.own && !s.stored && !t.Before && !t.Instead && !t.Deferrable && t.Events&catalog.Truncate == 0
 }
 
 // MayInsert says whether the statement may add rows to one of its Writes.

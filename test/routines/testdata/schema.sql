@@ -5,6 +5,8 @@ CREATE TABLE log (n bigserial PRIMARY KEY, entry text, at timestamptz NOT NULL D
 CREATE TABLE goods (id int PRIMARY KEY, price numeric(6, 2));
 CREATE TABLE orders (id int PRIMARY KEY, mood mood, code char(4), tags text[], body jsonb, weight float8, due interval, secret text, at timestamptz DEFAULT now());
 CREATE TABLE lines (id int PRIMARY KEY, order_id int REFERENCES orders, good int, quantity amount);
+CREATE TABLE parcels (id int PRIMARY KEY, label text);
+CREATE TABLE boxes (id int PRIMARY KEY, parcel int REFERENCES parcels ON DELETE CASCADE ON UPDATE CASCADE, inside int REFERENCES boxes ON DELETE SET NULL);
 CREATE TABLE stock (good int PRIMARY KEY REFERENCES goods, free amount);
 CREATE TABLE holds (n bigserial PRIMARY KEY, order_id int REFERENCES orders, good int REFERENCES stock, quantity int, at timestamptz DEFAULT now());
 INSERT INTO goods SELECT n, n * 1.25 FROM generate_series(1, 4) n;
@@ -54,6 +56,22 @@ BEGIN
     RETURN NULL;
 END $$;
 CREATE TRIGGER restock AFTER UPDATE ON lines REFERENCING OLD TABLE AS before NEW TABLE AS after FOR EACH STATEMENT EXECUTE FUNCTION restock();
+
+CREATE FUNCTION announce() RETURNS trigger LANGUAGE plpgsql AS $$
+BEGIN
+    INSERT INTO log (entry) VALUES (concat_ws(' ', TG_OP, TG_TABLE_NAME, TG_ARGV[0], row_to_json(OLD), NEW.id));
+    INSERT INTO log (entry) SELECT x::text FROM (SELECT NEW.*) x;
+    RETURN NEW;
+END $$;
+CREATE TRIGGER "ANNOUNCE" AFTER INSERT OR UPDATE OR DELETE ON parcels FOR EACH ROW EXECUTE FUNCTION announce('first');
+CREATE TRIGGER announce AFTER UPDATE OR DELETE ON parcels FOR EACH ROW EXECUTE FUNCTION announce();
+CREATE TRIGGER announce AFTER UPDATE OR DELETE ON boxes FOR EACH ROW EXECUTE FUNCTION announce();
+CREATE FUNCTION count_gone() RETURNS trigger LANGUAGE plpgsql AS $$
+BEGIN
+    INSERT INTO log (entry) SELECT 'gone: ' || array_agg(g.id ORDER BY g.id)::text FROM gone g;
+    RETURN NULL;
+END $$;
+CREATE TRIGGER gone AFTER DELETE ON boxes REFERENCING OLD TABLE AS gone FOR EACH STATEMENT EXECUTE FUNCTION count_gone();
 
 CREATE FUNCTION place(new_id int, wanted int[], each int DEFAULT 1) RETURNS numeric LANGUAGE plpgsql AS $$
 DECLARE

@@ -9,10 +9,19 @@ CREATE FUNCTION cleave.own_condition(tree text) RETURNS text LANGUAGE sql IMMUTA
 RETURN CASE WHEN tree ~ '^\{COALESCE[^}]* 99 108 101 97 118 101 46 104 97 110 100 105 110 103 \]\}' -- the setting's name
     THEN substring(tree FROM '^(?:[^}]*\}){7} (.*)\) :location -?\d+\}$') ELSE tree END;
 
+-- Values pass between the stores as text, which must read back the same.
+CREATE FUNCTION cleave.require_exact_text() RETURNS boolean LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
+BEGIN
+    IF current_setting('extra_float_digits')::int < 1 OR current_setting('array_nulls') <> 'on' THEN
+        RAISE feature_not_supported USING MESSAGE = 'code that uses several stores needs extra_float_digits above 0, and array_nulls';
+    END IF;
+    RETURN true;
+END $$;
+
 -- Any role can change a setting, so its value is signed, and good for one transaction.
 CREATE FUNCTION cleave.hand_triggers(given text) RETURNS void LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
 BEGIN
-    PERFORM cleave.require_token(given);
+    PERFORM cleave.require_token(given), cleave.require_exact_text();
     EXECUTE 'SELECT FROM cleave.mould'; -- brings the triggers of a table that the transaction has locked up to date
     given := set_config('cleave.handing', cleave.time_signature('handing ' || pg_backend_pid()), true);
 END $$;
@@ -47,7 +56,7 @@ BEGIN
         new_text := (SELECT concat(coalesce(array_agg(cleave_new.*), '{}')) FROM cleave_new);
     END IF;
     RAISE INFO USING ERRCODE = 'CL050', MESSAGE = json_build_object(
-        'Schema', TG_TABLE_SCHEMA, 'Table', TG_TABLE_NAME, 'Operation', TG_OP, 'Arguments', TG_ARGV, 'Old', old_text, 'New', new_text);
+        'Schema', TG_TABLE_SCHEMA, 'Table', TG_TABLE_NAME, 'Operation', TG_OP, 'Role', current_user, 'Arguments', TG_ARGV, 'Old', old_text, 'New', new_text);
     RETURN NULL;
 END $$;
 
