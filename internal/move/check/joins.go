@@ -159,16 +159,7 @@ func withUnknownValues(s analyze.Statement, selectsNumbers bool) (sql string, pa
 	analyze.Walk(tree, func(m proto.Message) bool {
 		switch n := m.(type) {
 		case *pg.FuncCall:
-			switch _, name := analyze.SplitName(n.Funcname); {
-			case n.Funcformat != pg.CoercionForm_COERCE_SQL_SYNTAX:
-			case name == "extract" && n.Args[0].GetAConst().GetSval().GetSval() == "0": // it was a string
-				n.Args[0] = pg.MakeAConstStrNode("epoch", 0)
-				fallthrough
-			case name == "extract":
-				keywords[n.Args[0]] = true
-			case strings.Contains(name, "normalize") && len(n.Args) > 1:
-				keywords[n.Args[1]] = true
-			}
+			keywords[keywordOf(n)] = true
 		case *pg.SelectStmt:
 			number(n.LimitCount, pageSize)
 			number(n.LimitOffset, 0)
@@ -208,4 +199,19 @@ func withUnknownValues(s analyze.Statement, selectsNumbers bool) (sql string, pa
 	})
 	sql, err = analyze.Print(tree)
 	return sql, params, err
+}
+
+// keywordOf returns the argument of a call that has to stay a keyword, or nil.
+func keywordOf(n *pg.FuncCall) *pg.Node {
+	switch _, name := analyze.SplitName(n.Funcname); {
+	case n.Funcformat != pg.CoercionForm_COERCE_SQL_SYNTAX:
+	case name == "extract":
+		if n.Args[0].GetAConst().GetSval().GetSval() == "0" { // it was a string
+			n.Args[0] = pg.MakeAConstStrNode("epoch", 0)
+		}
+		return n.Args[0]
+	case strings.Contains(name, "normalize") && len(n.Args) > 1:
+		return n.Args[1]
+	}
+	return nil
 }
