@@ -57,7 +57,7 @@ type State struct {
 	Unsurveyed bool                 `json:"unsurveyed"` // DDL has bypassed the routers, who cannot know yet what it has changed
 }
 
-// Altered is a version of the catalog that has changed nothing but some tables, none of which has a parent or an heir.
+// Altered is a version of the catalog that has changed nothing but some tables and sequences, none of which has a parent or an heir.
 type Altered struct {
 	Version int64             `json:"version"`
 	Tables  map[uint32]string `json:"tables"` // their present names, by OID

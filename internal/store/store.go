@@ -269,6 +269,9 @@ func (s *Store) noPrimary(cause error) error {
 	return fmt.Errorf("store %s has no primary: %w", s.Name, cause)
 }
 
+// Routers is how many the cluster has.
+func (s *Store) Routers() int { return s.routers }
+
 // Hosts is how many servers may be the store's primary.
 func (s *Store) Hosts() int { return len(s.nodes.all()) }
 

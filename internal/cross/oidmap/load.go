@@ -5,11 +5,13 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"math/rand/v2"
 	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
 
+	"cleave/internal/base/sleep"
 	"cleave/internal/store"
 )
 
@@ -57,14 +59,29 @@ func New(stores *store.Set) *Maps {
 	go func() {
 		for ctx := stores.Context(); stores.Tick(ctx, readAheadEvery); {
 			if (ms.first.Last().Valid() || ms.first.Resting()) && slices.ContainsFunc(stores.All()[1:], seeded) {
-				_, _ = ms.readFirst(ctx) // Get reports a failure that lasts
+				ms.readAhead(ctx)
 			}
 		}
 	}()
 	return ms
 }
 
-const readAheadEvery = 20 * time.Millisecond
+const (
+	readAheadEvery = 20 * time.Millisecond
+	// Every router hears of a schema change at once. Beyond promptRouters, each more spreads their reads by turnLength.
+	promptRouters = 4
+	turnLength    = 500 * time.Millisecond
+)
+
+func (ms *Maps) readAhead(ctx context.Context) {
+	ms.mu.Lock()
+	outdated := ms.firstNames != nil && ms.firstVersion != ms.first.Last().State.Schema
+	ms.mu.Unlock()
+	if more := ms.first.Routers() - promptRouters; outdated && more > 0 {
+		sleep.For(ctx, rand.N(time.Duration(more)*turnLength))
+	}
+	_, _ = ms.readFirst(ctx) // Get reports a failure that lasts
+}
 
 func (ms *Maps) readFirst(ctx context.Context) (*listing, error) {
 	ms.mu.Lock()

@@ -55,7 +55,10 @@ func (a *across) execHolding(at int, before, after []wire.Query) ([]wire.Result,
 	if len(held.Rows) == 0 {
 		return nil, err
 	}
-	outdated := a.checkHeld(at, held)
+	return a.unlessOutdated(at, a.checkHeld(at, held), results, err)
+}
+
+func (a *across) unlessOutdated(at int, outdated error, results []wire.Result, err error) ([]wire.Result, error) {
 	if outdated != nil && err != nil && a.participants[at].Begun() {
 		return nil, errFailedByOldPlan()
 	}
@@ -95,17 +98,8 @@ func (a *across) holdQuery(at int) wire.Query {
 
 // checkHeld takes the result of a holdQuery. It is called for different stores at once.
 func (a *across) checkHeld(at int, result wire.Result) error {
-	version, err := strconv.ParseInt(string(result.Rows[0][0]), 10, 64)
-	if err != nil {
-		return errOutdated
-	}
-	if version == 0 {
-		a.unsurveyed.Store(true)
-		return errOutdated
-	}
-	if version > a.cache.Catalog().Version && !a.x.Tx.ChangedSchema {
-		a.newer.Store(version)
-		return errOutdated
+	if err := a.checkVersion(result.Rows[0][0]); err != nil {
+		return err
 	}
 	if string(result.Rows[0][1]) == "t" {
 		a.traced.Store(at, nil)
@@ -113,6 +107,29 @@ func (a *across) checkHeld(at int, result wire.Result) error {
 		return errOutdated
 	}
 	return nil
+}
+
+// checkVersion takes a store's version of the schema, as that query gives it.
+func (a *across) checkVersion(shown []byte) error {
+	version, err := strconv.ParseInt(string(shown), 10, 64)
+	if err != nil {
+		return errOutdated
+	}
+	if version == 0 {
+		a.unsurveyed.Store(true)
+		return errOutdated
+	}
+	if version > a.cache.Catalog().Version && !a.x.Tx.ChangedSchema && !a.isSpared(version) {
+		a.newer.Store(version)
+		return errOutdated
+	}
+	return nil
+}
+
+func (a *across) isSpared(version int64) bool {
+	ctx, cancel := context.WithTimeout(a.x.Tx.Context(), store.Lease) // the first store may be down
+	defer cancel()
+	return a.x.spares(ctx, version, a.plan)
 }
 
 // awaitNewer returns once the router has any later catalog that a store has shown.

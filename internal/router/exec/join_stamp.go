@@ -3,47 +3,51 @@ package exec
 import (
 	"fmt"
 	"slices"
+	"strconv"
 	"strings"
 	"sync"
 	"sync/atomic"
 	"time"
+
+	lru "github.com/hashicorp/golang-lru/v2"
 
 	"cleave/internal/cross/join"
 	"cleave/internal/pg/literal"
 	"cleave/internal/pg/sqlstate"
 	"cleave/internal/pg/wire"
 	"cleave/internal/sql/catalog"
+	"cleave/internal/store"
 )
 
 // The functions of a holdQuery cost a small read more than its rows do, and a new backend many times more. So an optimistic read, or one that is
 // a whole transaction, first compares a stamp: the versions of its tables' rows in the catalogs. If the query has passed under that
 // stamp, it is left out. Under any other, the read starts over with it.
 
-const stampSQL = `SELECT pg_catalog.concat(
-	ARRAY(%s),
-	pg_catalog.hash_array_extended(ARRAY(%s UNION ALL SELECT xmin FROM pg_catalog.pg_enum WHERE oid OPERATOR(pg_catalog.>) 0), 0))
-	WHERE pg_catalog.pg_sequence_last_value('cleave.schema_clock') OPERATOR(pg_catalog.<=) %d AND %s`
-
-// Each table has queries of its own. For a list of tables, the planner would scan a catalog of a few thousand rows.
+// A change to an enum invalidates no plan. The second column is the store's version of the schema, as the holdQuery would give it.
 const (
-	classStampSQL = `SELECT (xmin, pg_catalog.pg_relation_filenode(oid)) FROM pg_catalog.pg_class WHERE oid OPERATOR(pg_catalog.=) %s`
-	partsStampSQL = `SELECT xmin FROM pg_catalog.pg_attribute WHERE attrelid OPERATOR(pg_catalog.=) %[1]s
-		UNION ALL SELECT xmin FROM pg_catalog.pg_index WHERE indrelid OPERATOR(pg_catalog.=) %[1]s`
+	stampSQL = `SELECT pg_catalog.concat(cleave.%s(%s),
+		pg_catalog.hash_array_extended(ARRAY(SELECT xmin FROM pg_catalog.pg_enum WHERE oid OPERATOR(pg_catalog.>) 0), 0))`
+	versionSQL     = `, CASE WHEN ` + clockIsNoLater + ` THEN $1 ELSE %s END`
+	clockIsNoLater = `pg_catalog.pg_sequence_last_value('cleave.schema_clock') OPERATOR(pg_catalog.<=) $1::pg_catalog.int8`
 )
+
+// stamps outlast plans, and so any schema change that leaves their tables alone.
+var stamps, _ = lru.New[stampKey, *stamp](4096)
 
 // stampRest follows a lock that has failed.
 const stampRest = time.Second
 
 type stampKey struct {
-	store        int
-	tables, role string
-	snapshotted  bool
+	store            *store.Store
+	role             string
+	snapshotted      bool
+	tables, outlines string // the second is empty within one plan
 }
 
 type stamp struct {
-	lock, query wire.Query
-	passed      atomic.Pointer[string]
-	failed      atomic.Pointer[time.Time]
+	lock, check, renew string // the first only after a snapshot
+	passed             atomic.Pointer[string]
+	failed             atomic.Pointer[time.Time]
 }
 
 // stampIn returns nil if the statement has no use for one in a store.
@@ -54,6 +58,9 @@ func (a *across) stampIn(at int) *stamp {
 	if !a.holdsAsItGoes && (!a.mayLoosen || a.snapshotted == nil) || a.x.Tx.ChangedSchema || a.plan.Stored != nil || slices.ContainsFunc(a.plan.Reads, unusual) {
 		return nil
 	}
+	if a.plan.StampMemo.Load() == nil {
+		a.plan.StampMemo.CompareAndSwap(nil, new(sync.Map))
+	}
 	var tables []string
 	for _, rel := range a.plan.Reads {
 		if a.owner(rel) == at {
@@ -63,29 +70,33 @@ func (a *across) stampIn(at int) *stamp {
 	if tables == nil {
 		return nil
 	}
-	if a.plan.StampMemo.Load() == nil {
-		a.plan.StampMemo.CompareAndSwap(nil, new(sync.Map))
+	ofPlan := a.plan.StampMemo.Load().(*sync.Map)
+	key := stampKey{store: a.participants[at].Store, role: a.x.Env.Role, snapshotted: a.snapshotted != nil, tables: strings.Join(tables, ", ")}
+	if s, ok := ofPlan.Load(key); ok {
+		return s.(*stamp)
 	}
-	stamps, key := a.plan.StampMemo.Load().(*sync.Map), stampKey{at, strings.Join(tables, ", "), a.x.Env.Role, a.snapshotted != nil}
-	s, ok := stamps.Load(key)
-	if !ok {
-		s, _ = stamps.LoadOrStore(key, newStamp(key, tables, a.plan.Version))
+	whole := key
+	list, modes, outlines, _ := a.held(at)
+	whole.outlines = outlines
+	s := newStamp(key, tables, literal.Text(list), literal.Text(modes))
+	if earlier, found, _ := stamps.PeekOrAdd(whole, s); found {
+		s = earlier
 	}
-	return s.(*stamp)
+	ofPlan.Store(key, s)
+	return s
 }
 
-func newStamp(key stampKey, tables []string, version int64) *stamp {
-	s := &stamp{lock: wire.Query{SQL: "SELECT FROM " + key.tables + " WHERE false"}}
+func newStamp(key stampKey, tables []string, list, modes string) *stamp {
+	s := &stamp{renew: fmt.Sprintf(stampSQL+" WHERE "+clockIsNoLater, "stamp", list)}
+	for _, name := range tables { // or the lock would fail
+		s.renew += " AND pg_catalog.has_table_privilege(pg_catalog.to_regclass(" + literal.Text(name) + "), 'SELECT')"
+	}
 	if key.snapshotted { // which would be too old after a wait
-		s.lock.SQL = "LOCK " + key.tables + " IN ACCESS SHARE MODE NOWAIT"
+		s.lock = "LOCK " + key.tables + " IN ACCESS SHARE MODE NOWAIT"
+		s.check = fmt.Sprintf(stampSQL+versionSQL, "stamp", list, "cleave.hold_snapshot($2, "+list+")")
+	} else {
+		s.check = fmt.Sprintf(stampSQL+versionSQL+" WHERE NOT EXISTS (SELECT FROM %s WHERE false)", "planned_stamp", list, "cleave.hold_tables($2, "+list+", "+modes+")", key.tables)
 	}
-	var classes, parts, rights []string
-	for _, name := range tables {
-		table := "pg_catalog.to_regclass(" + literal.Text(name) + ")::pg_catalog.oid"
-		classes, parts = append(classes, fmt.Sprintf(classStampSQL, table)), append(parts, fmt.Sprintf(partsStampSQL, table))
-		rights = append(rights, "pg_catalog.has_table_privilege("+table+", 'SELECT')") // or the lock would fail
-	}
-	s.query.SQL = fmt.Sprintf(stampSQL, strings.Join(classes, " UNION ALL "), strings.Join(parts, " UNION ALL "), version, strings.Join(rights, " AND "))
 	return s
 }
 
@@ -96,9 +107,14 @@ func (a *across) execStamped(s *stamp, at int, queries []wire.Query) ([]wire.Res
 		return a.renewStamp(s, at, queries)
 	}
 	var found wire.Result
-	results, err := a.exec(at, append([]wire.Query{s.lock.To(wire.Ignore), s.query.To(&found)}, queries...))
+	ahead := make([]wire.Query, 0, 2+len(queries))
+	if s.lock != "" {
+		ahead = append(ahead, wire.Query{SQL: s.lock}.To(wire.Ignore))
+	}
+	ahead = append(ahead, wire.Text(s.check, strconv.FormatInt(a.plan.Version, 10), a.x.Token()).To(&found))
+	results, err := a.exec(at, append(ahead, queries...))
 	if len(found.Rows) > 0 && string(found.Rows[0][0]) == *passed {
-		return results, err
+		return a.unlessOutdated(at, a.checkVersion(found.Rows[0][1]), results, err)
 	}
 	if code := sqlstate.Of(err); !found.Completed() {
 		if !strings.HasPrefix(code, "42") && !strings.HasPrefix(code, "3F") && (code != sqlstate.LockNotAvailable || a.snapshotted == nil) {
@@ -121,7 +137,7 @@ func (a *across) execStamped(s *stamp, at int, queries []wire.Query) ([]wire.Res
 // renewStamp is execHolding, and keeps the stamp that it has passed under.
 func (a *across) renewStamp(s *stamp, at int, queries []wire.Query) ([]wire.Result, error) {
 	var found wire.Result
-	results, err := a.execHolding(at, []wire.Query{s.query.To(&found)}, queries)
+	results, err := a.execHolding(at, []wire.Query{wire.Text(s.renew, strconv.FormatInt(a.plan.Version, 10)).To(&found)}, queries)
 	if err != nil {
 		return nil, err
 	}

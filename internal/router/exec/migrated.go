@@ -140,10 +140,10 @@ func (x *Executor) spares(ctx context.Context, version int64, plan *analyze.Plan
 		return false
 	}
 	concerns := func(rel *catalog.Relation) bool {
-		return rel.Kind != catalog.Table || rel.Children != nil || rel.RowSecurity || rel.HasRules || altered.Tables[rel.OID] != "" ||
+		return rel.Kind != catalog.Table && rel.Kind != catalog.Sequence || rel.Children != nil || rel.RowSecurity || rel.HasRules || altered.Tables[rel.OID] != "" ||
 			slices.Contains(slices.Collect(maps.Values(altered.Tables)), rel.Name)
 	}
-	return !slices.ContainsFunc(slices.Concat(plan.Reads, plan.Writes, plan.Locks, plan.Consults), concerns) && !slices.ContainsFunc(plan.Changes, reachesChildren)
+	return !slices.ContainsFunc(slices.Concat(plan.Reads, plan.Writes, plan.Locks, plan.Consults, plan.Sequences), concerns) && !slices.ContainsFunc(plan.Changes, reachesChildren)
 }
 
 func reachesChildren(change analyze.Change) bool {

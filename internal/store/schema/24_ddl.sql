@@ -91,7 +91,7 @@ BEGIN
     -- Once for a transaction.
     UPDATE cleave.catalog SET version = version + 1
     WHERE (SELECT first FROM cleave.meta) AND NOT xmin = pg_current_xact_id()::xid;
-    PERFORM cleave.note_altered(FOUND, TG_TAG = 'ALTER TABLE' AND TG_EVENT <> 'sql_drop') FROM cleave.meta WHERE first;
+    PERFORM cleave.note_altered(FOUND, TG_TAG IN ('ALTER TABLE', 'CREATE TABLE', 'CREATE INDEX') AND TG_EVENT <> 'sql_drop') FROM cleave.meta WHERE first;
     PERFORM cleave.note_altered_sequences() WHERE TG_TAG IN ('ALTER SEQUENCE', 'ALTER TABLE');
     PERFORM set_config('cleave.ran_ddl', 'on', true);
     INSERT INTO cleave.witnessed SELECT WHERE TG_EVENT <> 'sql_drop' AND cleave.is_split();

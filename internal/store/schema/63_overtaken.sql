@@ -36,7 +36,7 @@ EXCEPTION WHEN lock_not_available THEN
 END $$;
 REVOKE ALL ON FUNCTION cleave.advance_schema_clock, cleave.run_schema_clock_out, cleave.rewind_schema_clock FROM PUBLIC;
 
--- Follows each DDL command in the first store. As long as a version has only altered a few plain tables, this lists those, and statements
+-- Follows each DDL command in the first store. As long as a version has only made or altered a few plain tables and their sequences, this lists those, and statements
 -- that it overtakes need not wait for it unless they use one. See store.Altered.
 CREATE FUNCTION cleave.note_altered(raised_version boolean, alters_table boolean) RETURNS void LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
 BEGIN
@@ -44,7 +44,7 @@ BEGIN
         SELECT jsonb_build_object('version', version, 'tables', jsonb_object_agg(oid, relname)) FROM pg_class
         WHERE relkind NOT IN ('i', 't') AND oid = ANY (ARRAY(SELECT relation FROM pg_locks
             WHERE pid = pg_backend_pid() AND mode NOT IN ('AccessShareLock', 'RowShareLock', 'RowExclusiveLock', 'SIReadLock')))
-        HAVING count(*) <= 8 AND bool_and(relkind = 'r' AND NOT relhassubclass AND NOT EXISTS (SELECT FROM pg_inherits WHERE inhrelid = pg_class.oid)
+        HAVING count(*) <= 8 AND bool_and(relkind IN ('r', 'S') AND NOT relhassubclass AND NOT EXISTS (SELECT FROM pg_inherits WHERE inhrelid = pg_class.oid)
             AND NOT EXISTS (SELECT FROM pg_type t, pg_depend
                 WHERE t.oid = reltype AND refclassid = t.tableoid AND refobjid IN (t.oid, typarray) AND deptype <> 'i'))) END
     WHERE raised_version OR (altered -> 'version')::bigint = version;

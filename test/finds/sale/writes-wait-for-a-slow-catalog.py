@@ -1,5 +1,4 @@
 #!/usr/bin/python3
-# Expected to fail.
 """A write that a migration does not concern goes on while its router is slow to load the new catalog, as on a machine that is short of CPU.
 
 A lock stands for that shortage, and the control leaves it out.
