@@ -69,6 +69,31 @@ func TestTransactionsShareCuts(t *testing.T) {
 			}, time.Minute, 10*time.Millisecond)
 		}
 	})
+	t.Run("slow gates are closed at once", func(t *testing.T) {
+		waiting, reader := `wait_event = 'relation' AND query LIKE '%cleave.gate IN SHARE%'`, c.Connect(4)
+		var gates, watchers []*pgx.Conn
+		for _, store := range []string{"one", "two"} {
+			gates, watchers = append(gates, pgtest.Connect(t, c.StoreDSN(store))), append(watchers, pgtest.Connect(t, c.StoreDSN(store)))
+		}
+		const commit = `BEGIN; LOCK cleave.gate IN ROW EXCLUSIVE MODE`
+		runAll(t, gates[1], commit)
+		var asking errgroup.Group
+		asking.Go(func() error {
+			for {
+				if _, err := reader.Exec(t.Context(), `ROLLBACK; `+begin+`; SELECT FROM c`); sqlstate.Of(err) != sqlstate.Retry {
+					return err
+				}
+			}
+		})
+		awaitBackend(t, watchers[1], waiting)
+		runAll(t, gates[0], commit)
+		awaitBackend(t, watchers[0], waiting)
+		awaitBackend(t, watchers[1], waiting) // which it would never reach in turn
+		runAll(t, gates[0], `ROLLBACK`)
+		runAll(t, gates[1], `ROLLBACK`)
+		require.NoError(t, asking.Wait())
+		runAll(t, reader, `ROLLBACK`)
+	})
 	t.Run("a flip before the cut", func(t *testing.T) {
 		reader := c.Connect(1)
 		gate := pgtest.Connect(t, c.StoreDSN("one"))

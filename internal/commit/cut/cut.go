@@ -243,13 +243,14 @@ func (c *Cutter) take(readers []*reader) (inTime []bool, err error) {
 	start := time.Now()
 	closed, cancel := context.WithTimeout(c.stores.Context(), limit*9/10)
 	defer cancel()
-	if err = gs.freeze(closed, c.barrier, limit, slices.ContainsFunc(readers, func(r *reader) bool { return r.brake })); err == nil {
+	brake := slices.ContainsFunc(readers, func(r *reader) bool { return r.brake })
+	if err = gs.freeze(closed, c.barrier, limit, brake, c.pacer.forRouters.Load() && c.pacer.closesSlowly(gs)); err == nil {
 		inTime = awaitSnapshots(closed, readers)
 	}
 	opening, cancel := context.WithTimeout(c.stores.Context(), 2*longestLimit)
 	defer cancel()
 	err = cmp.Or(err, gs.open(opening, c.marker))
-	c.pacer.rest(gs, time.Since(start))
+	c.pacer.rest(gs, time.Since(start), err != nil && !errors.Is(err, errMarksChanged))
 	cutSeconds.WithLabelValues(strconv.FormatBool(err == nil)).Observe(time.Since(start).Seconds())
 	return inTime, err
 }

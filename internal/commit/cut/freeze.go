@@ -32,9 +32,11 @@ type gate struct {
 
 	ungated    [][][]byte // the procedures that were writing those tables when it closed
 	metCommits bool
+	closing    time.Duration // how long that took
 }
 
-// gates are in the order of the cluster file. All cuts close them in that order, so none waits for another in a cycle.
+// gates are in the order of the cluster file. Cuts close them in that order, so none waits for another in a cycle. Only a coordinator
+// that has found that slow closes them all at once. A cycle with a router's cut then lasts until a lock times out.
 type gates []*gate
 
 // plan marks the tables and finds the gates to close. It holds nothing, so a store that is down delays no commit.
@@ -128,7 +130,7 @@ func (gs gates) warm(ctx context.Context, b *barrier.Barrier) {
 }
 
 // freeze stops the tables from changing. A gate opens by itself once it has been closed for limit.
-func (gs gates) freeze(ctx context.Context, b *barrier.Barrier, limit time.Duration, brake bool) error {
+func (gs gates) freeze(ctx context.Context, b *barrier.Barrier, limit time.Duration, brake, atOnce bool) error {
 	// One message, so that the server's timer runs whenever it waits for this process.
 	begin := fmt.Sprintf(`BEGIN; SET LOCAL lock_timeout = %d; SET LOCAL idle_in_transaction_session_timeout = %d; `,
 		limit.Milliseconds()/2, limit.Milliseconds())
@@ -139,25 +141,39 @@ func (gs gates) freeze(ctx context.Context, b *barrier.Barrier, limit time.Durat
 			}
 		}
 	}
+	var all errgroup.Group
 	for _, g := range gs {
-		conn, statements := g.conn.Conn().PgConn(), []string{`LOCK TABLE cleave.gate IN SHARE MODE`}
-		if !brake || len(g.tables) == 0 {
-			statements[0] = begin + statements[0]
+		opening := begin
+		if brake && len(g.tables) > 0 {
+			opening = ""
 		}
-		for _, decider := range g.lost {
-			statements = append(statements, xact.ExcludePrepared(decider, g.tables))
+		if atOnce {
+			all.Go(func() error { return g.close(ctx, opening) })
+		} else if err := g.close(ctx, opening); err != nil {
+			return err
 		}
-		results, err := conn.Exec(ctx, strings.Join(append(statements, xact.ListUngated(g.tables)), "; ")).ReadAll()
-		if err != nil {
-			return fmt.Errorf("close the gate of store %s: %w", g.store.Name, err)
-		}
-		g.ungated = results[len(results)-1].Rows
+	}
+	if err := all.Wait(); err != nil {
+		return err
 	}
 	if !brake && len(slices.DeleteFunc(slices.Clone(gs), func(g *gate) bool { return len(g.ungated) == 0 })) > 1 {
 		return xact.ErrUngated // now, since some readers can take their snapshots only once
 	}
 	crashpoint.Hit("cut/closed")
 	return gs.passBarrier(ctx, b)
+}
+
+func (g *gate) close(ctx context.Context, begin string) error {
+	statements, start := []string{begin + `LOCK TABLE cleave.gate IN SHARE MODE`}, time.Now()
+	for _, decider := range g.lost {
+		statements = append(statements, xact.ExcludePrepared(decider, g.tables))
+	}
+	results, err := g.conn.Conn().PgConn().Exec(ctx, strings.Join(append(statements, xact.ListUngated(g.tables)), "; ")).ReadAll()
+	if g.closing = time.Since(start); err != nil {
+		return fmt.Errorf("close the gate of store %s: %w", g.store.Name, err)
+	}
+	g.ungated = results[len(results)-1].Rows
+	return nil
 }
 
 func (gs gates) passBarrier(ctx context.Context, b *barrier.Barrier) error {

@@ -121,8 +121,8 @@ func (c *Cutter) laneFor(key string) *combine.Lane[Moment] {
 		c.lanes[key] = &combine.Lane[Moment]{Width: 1, Run: func(m *Moment) (combine.Pace, error) {
 			began := time.Now()
 			m.Leave()
-			if rest, taken := c.askCoordinator(m); taken {
-				return combine.Pace{Unhurried: time.Since(began) + rest}, nil
+			if rest, err := c.askCoordinator(m); !errors.Is(err, errNotLent) {
+				return combine.Pace{Unhurried: time.Since(began) + rest}, err
 			}
 			err := c.export(m)
 			return combine.Pace{Unhurried: time.Since(began) + c.pacer.restLeft(key, true)}, err
@@ -134,7 +134,7 @@ func (c *Cutter) laneFor(key string) *combine.Lane[Moment] {
 func (c *Cutter) export(m *Moment) error {
 	room := c.takeRoom(m)
 	tries := 0
-	err := c.do(m.wanted, m.tables, false, func(ctx context.Context) error {
+	err := c.do(m.wanted, m.tables, c.pacer.forRouters.Load(), func(ctx context.Context) error {
 		if tries++; tries > 1 && c.lacksDecider(m.tables) {
 			return ErrDisbanded
 		}

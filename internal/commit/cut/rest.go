@@ -1,7 +1,9 @@
 package cut
 
 import (
+	"cmp"
 	"sync"
+	"sync/atomic"
 	"time"
 )
 
@@ -18,12 +20,19 @@ var (
 	usual = rhythm{4, 32 * time.Millisecond}
 	// A hot row serves nobody while its gate is closed. So beside cross-store commits, readers that hold nothing wait longer.
 	sparing = rhythm{6, 128 * time.Millisecond}
+	// Among many routers someone always wants a cut, and some machine is always slow. There the slowest keep to that share too.
+	thrifty = rhythm{6, 2048 * time.Millisecond}
 )
 
 // busyFor is how long after a cut has met such commits that lasts.
 const busyFor = time.Second
 
+// slowClosing is how much must be saved before gates are closed all at once.
+const slowClosing = 20 * time.Millisecond
+
 type pacer struct {
+	forRouters atomic.Bool // it is a coordinator's, and routers have asked it for Moments
+
 	mu     sync.Mutex
 	stores map[int]history
 }
@@ -32,7 +41,8 @@ type pacer struct {
 type history struct {
 	version        int64 // of its state
 	metCommits     time.Time
-	rested, spared time.Time // when the next may begin, by each rhythm
+	closing        time.Duration // of its gate
+	rested, spared time.Time     // when the next may begin, by each rhythm
 }
 
 func (p *pacer) restLeft(key string, patient bool) (left time.Duration) {
@@ -58,7 +68,23 @@ func (p *pacer) isCold(gs gates) (cold bool) {
 	return cold
 }
 
-func (p *pacer) rest(gs gates, took time.Duration) {
+// closesSlowly says whether closing the gates in turn would take much longer than closing the slowest.
+func (p *pacer) closesSlowly(gs gates) bool {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	var sum, slowest time.Duration
+	for _, g := range gs {
+		closing := p.stores[g.store.Index].closing
+		sum, slowest = sum+closing, max(slowest, closing)
+	}
+	return sum-slowest > slowClosing
+}
+
+func (p *pacer) rest(gs gates, took time.Duration, failed bool) {
+	patient, many := sparing, p.forRouters.Load()
+	if many {
+		patient = thrifty
+	}
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	if p.stores == nil {
@@ -67,10 +93,10 @@ func (p *pacer) rest(gs gates, took time.Duration) {
 	now := time.Now()
 	for _, g := range gs {
 		h := p.stores[g.store.Index]
-		if g.metCommits {
+		if h.closing = cmp.Or(g.closing, h.closing); g.metCommits || failed && many {
 			h.metCommits = now
 		}
-		h.version, h.rested, h.spared = g.grant.State.Version, now.Add(usual.restAfter(took, now)), now.Add(sparing.restAfter(took, now))
+		h.version, h.rested, h.spared = g.grant.State.Version, now.Add(usual.restAfter(took, now)), now.Add(patient.restAfter(took, now))
 		p.stores[g.store.Index] = h
 	}
 }

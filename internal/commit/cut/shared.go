@@ -11,12 +11,14 @@ import (
 	"time"
 
 	"cleave/internal/base/rpc"
+	"cleave/internal/base/sleep"
 	"cleave/internal/commit/xact"
+	"cleave/internal/pg/sqlstate"
 	"cleave/internal/store"
 )
 
 // Where routers are many, a coordinator takes their Moments, and each router is one reader of those. So the gates close no more often
-// for a hundred than for one. A router asks after its own readers have, and takes the cut itself if it gets no Moment.
+// for a hundred than for one. A router asks after its own readers have, and takes the cut itself only if no coordinator can try.
 
 // The calls end with the version of their messages.
 const (
@@ -24,10 +26,10 @@ const (
 	leaveMethod  = "leave-moment/1"
 )
 
-// sharedPatience is how long a coordinator tries. It may be cut off from a store that the router reaches.
-const sharedPatience = 1500 * time.Millisecond
-
-var errOtherFormat = errors.New("the router is of another version")
+var (
+	errOtherFormat = errors.New("the router is of another version")
+	errNotLent     = errors.New("no coordinator can take the cut")
+)
 
 type momentRequest struct {
 	Format int
@@ -47,10 +49,10 @@ type momentReply struct {
 func (c *Cutter) Share(coordinators *rpc.Client) { c.coordinators.Store(coordinators) }
 
 // askCoordinator returns how long the router can gather readers, and still be in time for the next cut.
-func (c *Cutter) askCoordinator(m *Moment) (rest time.Duration, taken bool) {
+func (c *Cutter) askCoordinator(m *Moment) (rest time.Duration, _ error) {
 	coordinators := c.coordinators.Load()
 	if coordinators == nil || m.wanted.Err() != nil {
-		return 0, false
+		return 0, errNotLent
 	}
 	request, read := momentRequest{store.Format, map[string][]string{}, m.lasts}, []int{}
 	for _, t := range m.tables {
@@ -58,18 +60,28 @@ func (c *Cutter) askCoordinator(m *Moment) (rest time.Duration, taken bool) {
 	}
 	peer := coordinators.Choose(read...)
 	if peer == nil {
-		return 0, false
+		return 0, errNotLent
 	}
 	var reply momentReply
 	text, _ := json.Marshal(request) // strings cannot fail
 	asked := time.Now()
-	text, err := peer.Call(c.stores.Context(), momentMethod, text)
+	ctx, cancel := context.WithCancel(c.stores.Context())
+	defer cancel()
+	go func() { // the coordinator may be cut off from a store that this router reaches
+		defer cancel()
+		for sleep.For(ctx, longestLimit) && peer.Reaches(read...) {
+		}
+	}()
+	text, err := peer.Call(ctx, momentMethod, text)
+	if sqlstate.Of(err) == sqlstate.Retry {
+		return 0, err
+	}
 	if err == nil {
 		err = json.Unmarshal(text, &reply)
 	}
 	if err != nil {
 		slog.Debug("a coordinator has taken no cut", "error", err)
-		return 0, false
+		return 0, errNotLent
 	}
 	for _, t := range m.tables {
 		m.exports.Of(t.Store).snapshot = reply.Snapshots[t.Store.Name]
@@ -77,7 +89,7 @@ func (c *Cutter) askCoordinator(m *Moment) (rest time.Duration, taken bool) {
 	m.lasts = reply.Lasts
 	context.AfterFunc(m.wanted, func() { peer.Tell(leaveMethod, strconv.AppendUint(nil, reply.Loan, 10)) })
 	roundTrip := time.Since(asked) - reply.Took
-	return reply.Rest - 2*roundTrip - time.Millisecond, true
+	return reply.Rest - 2*roundTrip - time.Millisecond, nil
 }
 
 // lent is the Moments that a coordinator keeps for routers. One whose router is out of touch runs to its limit, since that may be
@@ -115,8 +127,7 @@ func (c *Cutter) lend(ctx context.Context, text []byte) ([]byte, error) {
 			tables = append(tables, xact.Table{Store: at, Name: table})
 		}
 	}
-	ctx, cancel := context.WithTimeout(ctx, sharedPatience)
-	defer cancel()
+	c.pacer.forRouters.Store(true)
 	m, err := c.Moment(ctx, tables, func(m *Moment) { m.lasts = m.lasts || request.Lasts })
 	if err != nil {
 		return nil, err
