@@ -16,8 +16,10 @@ const (
 	replayKeys   = 20_000 // missing keys that one batch reads again
 	reloadChunks = 4      // a larger table is reloaded by the backfill, and a smaller one within the batch
 
-	// Each worker's transaction costs both stores about as much as a few hundred rows, so a small batch that nobody waits for has few.
-	smallBatch   = 1000 // outbox entries
+	smallBatch = 1000 // outbox entries
+
+	// Each worker's transaction costs both stores about as much as a few hundred rows, so a batch that nobody waits for has few.
+	workerKeys   = 2000
 	smallWorkers = 2
 )
 

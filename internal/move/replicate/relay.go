@@ -100,8 +100,8 @@ func (s *session) relay(then func(*batch) error) (err error) {
 	if err != nil {
 		return err
 	}
-	if b.width = s.options.Workers; then == nil && max(b.entries, int64(s.weight)) < smallBatch && (!s.replaying() || s.replayWidth() <= smallWorkers) {
-		b.width = min(b.width, smallWorkers)
+	if b.width = s.options.Workers; then == nil && (!s.replaying() || s.replayWidth() <= smallWorkers) {
+		b.width = min(b.width, max(int(max(b.entries, int64(s.weight))/workerKeys), smallWorkers))
 	}
 	s.weight, b.awaited = 0, then != nil
 	if work := changes || s.replaying(); work || then != nil {
