@@ -292,7 +292,7 @@ func (s *session) copyChunk(t *table, l *load, c chunk) (rows int64, err error) 
 	if err != nil {
 		return 0, err
 	}
-	s.meter.addCopied(rows)
+	s.meter.addCopied(rows, s.throttle.rowsPerSecond() > 0)
 	return rows, nil
 }
 

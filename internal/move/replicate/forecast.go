@@ -2,6 +2,7 @@ package replicate
 
 import (
 	"context"
+	"math"
 	"sync"
 	"time"
 
@@ -25,6 +26,9 @@ type forecast struct {
 	unindexed     float64 // what is left of the second
 	verified      int64   // rows
 
+	shares, fitting float64 // sums, over the copy, of the chunks that the governor let run and that the cores had room for
+	limited         bool    // by the operator, when rows were last copied
+
 	since time.Time // the operator last changed the pace
 	from  float64   // the part that was done then
 }
@@ -32,7 +36,25 @@ type forecast struct {
 // done is a part of the whole, given the part of the rows that are copied.
 func (f *forecast) done(copied float64, rows int64) float64 {
 	verified := min(float64(f.verified)/float64(max(rows, 1)), 1)
-	return (f.copy*(copied+verifyEffort*verified) + f.indexes - f.unindexed) / max(f.copy*(1+verifyEffort)+f.indexes, 1)
+	done, all := f.copy*verifyEffort*verified+f.indexes-f.unindexed, f.copy*verifyEffort+f.indexes
+	return (f.copy*copied + done/f.ease()) / max(f.copy+all/f.ease(), 1)
+}
+
+// ease is how much faster the later steps go. They write little, so whatever holds the copy back but the cores spares them in part.
+func (f *forecast) ease() float64 {
+	if f.limited {
+		return verifyEffort * readsPerCopy
+	}
+	return max(math.Sqrt(f.fitting/max(f.shares, leastShare)), 1)
+}
+
+// noteShare takes in one of the governor's windows.
+func (m *meter) noteShare(share, fitting float64) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	if !m.copied && m.building == 0 {
+		m.forecast.shares, m.forecast.fitting = m.forecast.shares+share, m.forecast.fitting+fitting
+	}
 }
 
 func (f *forecast) restart() { f.since = time.Time{} }

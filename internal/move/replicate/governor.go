@@ -101,6 +101,7 @@ func (st *Stream) govern(ctx context.Context, t *throttle) (stop func()) {
 			}
 			most := min(fitting(min(p.share, float64(max(t.underWay(), 1)))), float64(st.options.Workers))
 			p.adjust(most, r)
+			st.meter.noteShare(p.share, most)
 			slog.Debug("the copy has a new share", "group", st.group, "share", p.share, "most", most, "quiet", r.quiet, "loaded", r.loaded, "lag", r.lag)
 		}
 	})

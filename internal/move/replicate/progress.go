@@ -173,11 +173,11 @@ func (m *meter) setRows(rows, total int64, whole forecast) {
 	m.forecast = whole
 }
 
-func (m *meter) addCopied(rows int64) {
+func (m *meter) addCopied(rows int64, limited bool) {
 	copiedRows.WithLabelValues(m.group).Add(float64(rows))
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	m.rows += rows
+	m.rows, m.forecast.limited = m.rows+rows, limited
 	m.history = append(m.history, rowCount{time.Now(), m.rows})
 	for len(m.history) > 2 && time.Since(m.history[1].at) > rateWindow {
 		m.history = m.history[1:]

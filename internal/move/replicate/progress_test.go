@@ -12,3 +12,18 @@ func TestTheEstimateCountsWhatIsWrittenMeanwhile(t *testing.T) {
 	require.InDelta(t, 60, timeToCatchUp(3*time.Minute, 30*time.Second, 0.5).Seconds(), 0.01)
 	require.Positive(t, timeToCatchUp(time.Second, time.Minute, 0.5), "a relay that is losing ground")
 }
+
+func TestProgressCoversIndexesAndVerification(t *testing.T) {
+	f := forecast{copy: 100, indexes: 50, unindexed: 50}
+	require.InDelta(t, 0.5, f.done(1, 10), 0.001)
+	f.shares, f.fitting = 2, 8 // the disk held the copy back
+	require.InDelta(t, 2.0/3, f.done(1, 10), 0.001)
+	f.unindexed, f.verified = 0, 10
+	require.InDelta(t, 1, f.done(1, 10), 0.001)
+
+	require.Zero(t, f.left(0.2), "no pace is known yet")
+	f.since = f.since.Add(-time.Hour)
+	require.InDelta(t, 2, f.left(0.2+0.8/3).Hours(), 0.1)
+	f.restart()
+	require.Zero(t, f.left(0.5))
+}
