@@ -17,6 +17,27 @@ the scan for stale rows logged it again for its hints, and autovacuum once more 
 | **`VACUUM (FREEZE)` behind the copy**, every 32 MB | It finds the pages in memory and newer than the last checkpoint, and skips those that it has done. |
 | **`wal_compression = lz4`** on the mover's connections | An index is logged as whole pages. So is each page that a changed row touches. |
 
+With 3 million rows, 2,000 writes a second, 256 MB of buffers and a `max_wal_size` of 512 MB, on four cores with the data in memory. These are single runs, and the two changes were not run apart:
+
+| The log so far, over the table's size | Rows copied | Indexed | Caught up | Verified and vacuumed | Seconds to catch up |
+| --- | --- | --- | --- | --- | --- |
+| Before | 0.90 | 2.20 | 2.66 | 4.23 | 21.8 |
+| After | 0.98 | 1.18 | 1.35 | **1.43** | 19.3 |
+
+## Where the time goes
+
+8 million rows under the same writes, with a `max_wal_size` of 4 GB, on 32 quiet cores. Both stores share one disk. Three runs:
+
+| Rows, s | Indexes, s | Catching up, s | Verifying, s | The log, over the table | The writers' p99, ms: before; during |
+| --- | --- | --- | --- | --- | --- |
+| 44.5 | 11.0 | 2.4 | 4.7 | 1.19 | 5.3; 14.4 |
+| 28.5 | 9.0 | 1.5 | 21.4 | 1.19 | 4.4; 13.4 |
+| 37.3 | 8.8 | 1.8 | 4.7 | 1.18 | 5.3; 12.5 |
+
+**The governor is what limits the copy there.** The cores had room for eight chunks throughout, and it ran about one. Its probes took 3-8 ms in many windows, against 1 when quiet, and did so at a share of 0.4 as at 1.8.
+So the harm probably comes with each flush of 4 MB, and not with their number. The writers' p99 is 2.4-3 times as long all the same, where the goal is 2. Smaller chunks were not tried, nor a disk for each store.
+Logical replication's half of these runs failed: its subscription was in a store, which refuses one. That is mended.
+
 ## Bounds
 
 - **Stale rows** were found by a join and deleted through one array, which holds 67 million places. They are now deleted in the order of their places, from a temporary table. The join spills to disk.
@@ -33,20 +54,37 @@ A build cannot be slowed from outside. So a pause cancels it, and a limit has it
 It never holds back live changes: one under the rate of writes would keep a move from ever ending.
 
 The time left is the effort left, at the pace since the operator last changed it. A row's copy counts 1, and 1 more for each 150 bytes. Each of its index entries counts 0.7, and verifying it half of its copy.
+From halfway that gave 1.0 times the true time on four cores, and 1.4-2.4 times on 32, where the disk held back the copy alone. So the later steps are now eased by the square root of
+the chunks that the cores had room for, over those that ran. That is a fit to these two machines, and has not been run again on the larger.
 
 ## Following
 
-Capture was left alone. In a loop inside one backend, medians of 15 alternated rounds:
+The relay deleted each changed row and inserted it again, at an entry in every index. It now copies a large piece into a temporary table, and updates from that.
+Listing what makes an update unsafe would have needed every unique and exclusion index, identity columns and publications. But each of those makes the statement fail, and never gives other rows.
+So it tries, and a table for which that fails goes the old way. A table with mostly new rows does too. Arrays as parameters would need no table, but a piece of wide rows would have to fit in the mover's memory.
 
-| µs that a trigger adds to a write of 14 | One row a commit |
-| --- | --- |
-| Today's | 17.7 |
-| With one test for an unchanged key, and no variable for it | 15.6 |
-| Also not keeping a transaction to one slot | 12.8 |
-| One `INSERT` and nothing else, which cannot rotate slots | 9.4-12.0 |
-| An empty trigger | 6.5 |
+`BenchmarkFollowing -orders`, 300,000 rows, in µs of CPU a write. The builds ran side by side on four busy cores, once each, and agreed within 1% before the move:
 
-So at most 5 µs could be had, of the 150 that such a commit costs its server over a socket.
+| | Before the move | Owner | Follower | Mover | All, over before |
+| --- | --- | --- | --- | --- | --- |
+| 50 rows a statement, 10,000 a second: as it was | 20 | 44 | 48 | 6 | 4.9 |
+| Updates in place | 20 | 43 | 28 | 5 | 3.8 |
+| And a worker for each 2,000 keys, in place of eight | 20 | 39 | 20 | 3 | **3.1** |
+| One row a commit, 2,500 a second: as it was | 113 | 170 | 60 | | 2.0 |
+| Both changes | 113 | 174 | 29 | | **1.8** |
+
+**The goals of 2.3 and 1.5 are missed, and capture is most of what is left:** 10 µs a row in bulk, and 35-55 alone. It was not changed. These are the µs that a trigger adds to a one-row commit, as medians of alternated rounds:
+
+| | In a loop inside the backend, to 14 | Over a socket, to 86 |
+| --- | --- | --- |
+| Today's | 18 | 51 |
+| With one test for an unchanged key, and no variable for it | 16 | 44 |
+| Also not keeping a transaction to one slot | 13 | 37 |
+| One `INSERT` and nothing else, which cannot rotate slots | 9-12 | 29 |
+| An empty trigger | 7 | 12 |
+
+The third row could keep long transactions to two slots, if the slot's sequence also had the id at which it last turned, and only older transactions used the setting.
+A statement trigger would spare bulk updates most of their 10 µs, and cost single rows more. Both kinds would fire, so a table cannot have the better of each.
 
 ## A small move
 
