@@ -102,7 +102,7 @@ func TestGeneratedCode(t *testing.T) {
 		g := &generator{Rand: rand.New(rand.NewPCG(seed, 0))}
 		code := fmt.Sprintf(`CREATE OR REPLACE FUNCTION drawn(a int, int) RETURNS int LANGUAGE plpgsql AS $$ %s $$;
 			CREATE OR REPLACE FUNCTION fired() RETURNS trigger LANGUAGE plpgsql AS $$ %s $$;
-			CREATE OR REPLACE TRIGGER fired AFTER INSERT OR UPDATE ON lines FOR EACH ROW EXECUTE FUNCTION fired()`,
+			CREATE OR REPLACE TRIGGER fired AFTER INSERT OR UPDATE ON wishes FOR EACH ROW EXECUTE FUNCTION fired()`,
 			g.body("a", "$2", "x + y"), g.body("NEW.good", "NEW.quantity", "NULL"))
 		p.must(code)
 		p.must(`INSERT INTO orders (id) VALUES (1)`)
@@ -113,7 +113,7 @@ func TestGeneratedCode(t *testing.T) {
 		}
 		p.routed.extended, p.plain.extended = seed%2 == 0, seed%2 == 0
 		for _, sql := range []string{
-			`SELECT drawn(1, 2)`, `SELECT drawn(4, 1)`, `INSERT INTO lines VALUES (1, 1, 3, 1), (2, 1, 1, 0)`,
+			`SELECT drawn(1, 2)`, `SELECT drawn(4, 1)`, `INSERT INTO lines VALUES (1, 1, 3, 1), (2, 1, 1, 0)`, `INSERT INTO wishes VALUES (1, 3, 1), (2, 1, 0)`,
 			`BEGIN`, `SAVEPOINT s`, `SELECT drawn(3, NULL)`, `ROLLBACK TO s`, `SELECT * FROM drawn(2, 3)`, `COMMIT`,
 		} {
 			p.same(sql)

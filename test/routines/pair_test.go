@@ -86,7 +86,7 @@ func newPair(t *testing.T) *pair {
 	}
 	p.routed, p.plain = connect(t, p.cluster.DSN(0)), connect(t, "postgres://app:app@"+server.Addr+"/app?sslmode=disable")
 	p.must(read(t, "schema.sql"))
-	p.cluster.Run("group", "create", "east", "--owner", "east", "--tables", "orders,lines,parcels,boxes")
+	p.cluster.Run("group", "create", "east", "--owner", "east", "--tables", "orders,lines,wishes,parcels,boxes")
 	p.cluster.Run("group", "create", "west", "--owner", "west", "--tables", "stock,holds")
 	return p
 }
@@ -119,9 +119,9 @@ func (p *pair) same(sql string) {
 func (p *pair) sameRows() {
 	for _, sql := range []string{
 		`SELECT entry FROM log ORDER BY n`, `SELECT to_jsonb(o) - 'at' FROM orders o ORDER BY id`, `SELECT * FROM lines ORDER BY id`,
-		`SELECT * FROM stock ORDER BY good`, `SELECT order_id, good, quantity FROM holds ORDER BY n`,
+		`SELECT * FROM wishes ORDER BY id`, `SELECT * FROM stock ORDER BY good`, `SELECT order_id, good, quantity FROM holds ORDER BY n`,
 	} {
 		p.same(sql)
 	}
-	p.must(`DELETE FROM holds; DELETE FROM lines; DELETE FROM orders; DELETE FROM log; UPDATE stock SET free = 10`)
+	p.must(`DELETE FROM wishes; DELETE FROM holds; DELETE FROM lines; DELETE FROM orders; DELETE FROM log; UPDATE stock SET free = 10`)
 }

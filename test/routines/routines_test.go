@@ -111,6 +111,7 @@ func TestOtherCodeIsRefusedAndBlocksTheMove(t *testing.T) {
 		"definer":  `SECURITY DEFINER AS $$ ` + write + ` $$; CREATE TRIGGER t AFTER INSERT ON %[1]s`,
 		"early":    `AS $$ ` + write + ` $$; CREATE TRIGGER t BEFORE INSERT ON %[1]s`,
 		"deferred": `AS $$ ` + write + ` $$; CREATE CONSTRAINT TRIGGER t AFTER INSERT ON %[1]s INITIALLY DEFERRED`,
+		"mender":   `AS $$ BEGIN INSERT INTO goods VALUES (9); RETURN NEW; END $$; ALTER TABLE %[1]s ADD good int REFERENCES goods; CREATE TRIGGER t AFTER INSERT ON %[1]s`,
 		"deep":     `AS $$ BEGIN INSERT INTO log (entry) VALUES (pg_trigger_depth()); RETURN NEW; END $$; CREATE TRIGGER t AFTER INSERT ON %[1]s`,
 		"setter":   `AS $$ BEGIN PERFORM set_config('TimeZone', 'CET', true); ` + write + `; END $$; CREATE TRIGGER t AFTER INSERT ON %[1]s`,
 	}
@@ -129,7 +130,7 @@ func TestOtherCodeIsRefusedAndBlocksTheMove(t *testing.T) {
 	p.sameRows()
 
 	p.cluster.Run("finish", "rest", "--yes")
-	report, err := p.cluster.Try("check", "rest", "--to", "east")
+	report, err := p.cluster.Try("check", "rest", "--to", "east", "--all")
 	require.Error(t, err)
 	assert.Equal(t, len(triggers), strings.Count(report, "A router cannot run it across stores"), report)
 }

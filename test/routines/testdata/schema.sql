@@ -5,6 +5,7 @@ CREATE TABLE log (n bigserial PRIMARY KEY, entry text, at timestamptz NOT NULL D
 CREATE TABLE goods (id int PRIMARY KEY, price numeric(6, 2));
 CREATE TABLE orders (id int PRIMARY KEY, mood mood, code char(4), tags text[], body jsonb, weight float8, due interval, secret text, at timestamptz DEFAULT now());
 CREATE TABLE lines (id int PRIMARY KEY, order_id int REFERENCES orders, good int, quantity amount);
+CREATE TABLE wishes (id int PRIMARY KEY, good int, quantity int);
 CREATE TABLE parcels (id int PRIMARY KEY, label text);
 CREATE TABLE boxes (id int PRIMARY KEY, parcel int REFERENCES parcels ON DELETE CASCADE ON UPDATE CASCADE, inside int REFERENCES boxes ON DELETE SET NULL);
 CREATE TABLE stock (good int PRIMARY KEY REFERENCES goods, free amount);
