@@ -41,3 +41,8 @@ A shared pipeline no longer commits its own replicated write. That way had [won 
 - A failover leaves a gap of about 2 s of ids in a busy sequence, and 100,000 at most. A sequence under 64 draws a second, one that cycles and one near its end get no bound.
 - Each `setval` in a store ends all its bounds, so the next id of each sequence waits once.
 - A promotion logs in to the application's database once more.
+
+## Checks
+
+`id-under-a-bound-is-given-twice.py` fails if the node admits clients before the raise: a direct client of the standby got 2,014 after 2,040 had been shown. `bound-is-forgotten-in-a-crash.py` covers a store of one node.
+With 420 tables on four shared cores, a killed primary stalled a writer for 0.87-0.91 s when every sequence had a bound, and 0.78-0.87 s when none had, in three runs each.
