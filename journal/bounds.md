@@ -40,9 +40,12 @@ A shared pipeline no longer commits its own replicated write. That way had [won 
 
 - A failover leaves a gap of about 2 s of ids in a busy sequence, and 100,000 at most. A sequence under 64 draws a second, one that cycles and one near its end get no bound.
 - Each `setval` in a store ends all its bounds, so the next id of each sequence waits once.
-- A promotion logs in to the application's database once more.
+- A sealed standby logs in to the application's database, while the election waits for the leases. Ending its clients delays a promotion by 35-45 ms on a machine with 2,000 processes, which it lists.
 
 ## Checks
 
 `id-under-a-bound-is-given-twice.py` fails if the node admits clients before the raise: a direct client of the standby got 2,014 after 2,040 had been shown. `bound-is-forgotten-in-a-crash.py` covers a store of one node.
 With 420 tables on four shared cores, a killed primary stalled a writer for 0.87-0.91 s when every sequence had a bound, and 0.78-0.87 s when none had, in three runs each.
+
+`shop chaos --targets primary --rounds 14 --seed 5`, with kills, pauses and switchovers, kept P1-P4, P6 and P7 on four shared cores, where it wants eight. **P5 broke in two rounds.** In one, of 2.03 s, the store had no bound
+and was back after 1.06 s; the rest is not traced. In the other, of 2.7 s, a second cluster was starting on the same cores, and 0.29 s went to shutting clients out. The login has since moved out of that time.

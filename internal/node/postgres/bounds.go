@@ -27,6 +27,34 @@ type raiser struct {
 	conn *pgx.Conn
 }
 
+// readyFor is how long a sealed standby keeps a raiser's connection, in case it wins.
+const readyFor = 5 * time.Second
+
+// readyRaiser logs in while the election waits for the leases to end.
+func (p *Process) readyRaiser() {
+	ctx, cancel := context.WithTimeout(p.exited, readyFor)
+	defer cancel()
+	r := &raiser{Process: p}
+	if _, err := r.hasBounds(ctx); err == nil {
+		select {
+		case p.raisers <- r:
+			return
+		case <-ctx.Done():
+		}
+	}
+	r.close()
+}
+
+// takeRaiser does not wait for one that is not ready.
+func (p *Process) takeRaiser() *raiser {
+	select {
+	case r := <-p.raisers:
+		return r
+	default:
+		return &raiser{Process: p}
+	}
+}
+
 func (r *raiser) connect(ctx context.Context) (err error) {
 	if r.conn == nil || r.conn.IsClosed() {
 		r.conn, err = connectTo(ctx, r.cluster, r.addr, r.cluster.Database)

@@ -39,6 +39,8 @@ type Process struct {
 	system uint64
 	keeper *os.File // see hideDeath
 
+	raisers chan *raiser
+
 	stopping                atomic.Bool // the postmaster has been told to end every session
 	admitted                atomic.Bool // it may have clients
 	lacksKeeper, keepsSlots atomic.Bool
@@ -75,7 +77,7 @@ func (s *Server) Start(ctx context.Context, has Contents, upstream *Upstream) (*
 	cmd.Stderr = os.Stderr
 	cmd.SysProcAttr.Pdeathsig = syscall.SIGQUIT // unlike SIGKILL, the postmaster passes it on
 	exited, exit := context.WithCancelCause(context.Background())
-	p := &Process{server: s, cmd: cmd, exited: exited, system: has.System}
+	p := &Process{server: s, cmd: cmd, exited: exited, system: has.System, raisers: make(chan *raiser)}
 	started := make(chan error)
 	go func() {
 		err := p.launch()
@@ -201,6 +203,7 @@ func (p *Process) Seal(ctx context.Context) (has Contents, quietSince time.Time,
 	if newest, err := p.server.log.Newest(); err != nil || newest > end.Timeline {
 		return has, quietSince, errors.Join(err, fmt.Errorf("PostgreSQL is on its way to timeline %d", newest))
 	}
+	go p.readyRaiser()
 	return Contents{System: p.system, End: end}, state.moved, nil
 }
 
@@ -243,7 +246,7 @@ func (p *Process) Promote(ctx context.Context, end wal.Position, term uint32) er
 
 // endRecovery returns once the server is a primary, and open to all.
 func (p *Process) endRecovery(ctx context.Context, end wal.Position) error {
-	r := &raiser{Process: p}
+	r := p.takeRaiser()
 	defer r.close()
 	raises, door := r.isNeeded(ctx, end), p.Admit
 	if raises {
