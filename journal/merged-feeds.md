@@ -28,7 +28,17 @@ It does neither for two published tables of one store.
 
 ## Figures
 
-`blind-guarded` with 256 clients on four cores, stores of one node in memory, with all five tables published and no reader: 2,708 orders/s in one run of 4 s.
+These are `blind-guarded` on four cores, with stores of one node in memory, all five tables published, and no reader. Other work took a varying part of those cores.
+
+| Orders a second | Runs |
+| --- | --- |
+| Not listed, 24 clients | 252, 265, 270 |
+| Listed, 256 clients, alternated with those. Logins took much of each run's 3 s. | 711, 808, 770 |
+| Listed, just afterwards, for 8 s | 1,244, 1,527 |
+| Then with no publication | 1,644 |
+| Listed, on cores that were otherwise idle | 2,708 |
+
 In the hot store the two updates and the insert take 79 µs an order, which would allow about 10,000 a second in the serial step. In the orders' store the inserts take 53.
 
+`shop bench --feeds` carries real readers through a whole split. At 200 orders/s no order failed and no promise broke, also with `--kill inventory`. It counts the events, and does not compare them.
 `merged-feed-gets-the-same-events.py` compares the bytes of each event with one PostgreSQL's. Each quirk of `test/checkouts` was also run once beside a merged publication.

@@ -17,6 +17,7 @@ Nor is a policy with a subquery, a function of the application or the time, an u
 ## Figures
 
 `blind-guarded` with a tenant's policy on the orders' table, and 256 clients on four cores, with stores of one node in memory: 2,197 and 2,690 orders/s in two runs of 4 s, the first of them cold.
+With other work on those cores it was 1,585 and 1,733, against 528 before this change (309 with 24 clients). Those were not alternated.
 
 ## Wrong guesses
 
