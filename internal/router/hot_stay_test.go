@@ -36,12 +36,24 @@ func keepHot(t *testing.T, c *clustertest.Cluster, router int, lock string) {
 }
 
 func TestHoldersUpdateByKeyWaitsForNoBarrierAndMissesNothing(t *testing.T) {
+	testUpdateAhead(t, true)
+}
+
+func TestFirstUpdateByKeyWaitsForNoBarrierAndMissesNothing(t *testing.T) {
+	testUpdateAhead(t, false)
+}
+
+func testUpdateAhead(t *testing.T, holds bool) {
+	t.Helper()
 	w := startWindows(t, 1, 16)
 	runAll(t, w.writer, `CREATE TABLE keyed (id int PRIMARY KEY, n int CHECK (n >= 0)); INSERT INTO keyed SELECT i, 0 FROM generate_series(1, 9) i`,
 		`INSERT INTO seen VALUES (100), (101)`)
-	keepHot(t, w.Cluster, 1, `SELECT FROM seen WHERE n = 100 FOR UPDATE`)
-	holder := w.Connect(1)
-	hold := func() { runAll(t, holder, `BEGIN`, `SELECT FROM seen WHERE n = 101 FOR UPDATE`) }
+	holder, opening := w.Connect(1), []string{`BEGIN`}
+	if holds {
+		keepHot(t, w.Cluster, 1, `SELECT FROM seen WHERE n = 100 FOR UPDATE`)
+		opening = append(opening, `SELECT FROM seen WHERE n = 101 FOR UPDATE`)
+	}
+	hold := func() { runAll(t, holder, opening...) }
 	waits := func() int { return w.Metric("router-2", `cleave_barrier_wait_seconds_count`) }
 	for i, test := range []struct{ change, update, want string }{
 		{`UPDATE keyed SET n = 5 WHERE id = 1`, `SET n = n + 1 WHERE id = 1`, "[6]"},
@@ -75,7 +87,7 @@ func TestHoldersUpdateByKeyWaitsForNoBarrierAndMissesNothing(t *testing.T) {
 			before := waits()
 			runAll(t, holder, `UPDATE keyed SET n = n + 1 WHERE id = 9`)
 			return waits() == before
-		}, clustertest.Timeout, time.Millisecond, "a holder's update of a quiet row waits for a barrier")
+		}, clustertest.Timeout, time.Millisecond, "an update of a quiet row waits for a barrier")
 	}
 }
 

@@ -32,7 +32,7 @@ const (
 	OptimisticReads                   // a read by key does not ask the store to vouch for its row, in place of the barrier
 	ListedReads                       // a read waits for its barrier, and does not take the listing along
 	InsertsAhead                      // an insert waits for the barrier, even if its transaction has written its parents
-	UpdatesAhead                      // a holder's update by key waits for the barrier
+	UpdatesAhead                      // an update by key waits for the barrier
 	OptimisticJoins                   // a join by key does not try two passes, in place of a cut; nor can it be tallied
 	Tallies                           // a join takes a cut, and does not compare the stores' counts
 	SharedJoins                       // each join has its own transactions; nor can it be tallied

@@ -14,7 +14,9 @@ import (
 	"fmt"
 	"log/slog"
 	"maps"
+	"math/rand/v2"
 	"slices"
+	"sync"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -22,6 +24,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"cleave/internal/base/combine"
+	"cleave/internal/base/timing"
 	"cleave/internal/commit/xact"
 	"cleave/internal/store"
 )
@@ -34,6 +37,8 @@ var errDown = errors.New("a store has no primary")
 const (
 	// helpAfter is how long a committed participant is left to its own router.
 	helpAfter = 100 * time.Millisecond
+	// Each router beyond fewHelpers spreads that by helpSpread.
+	fewHelpers, helpSpread = 4, 50 * time.Millisecond
 	// attemptTimeout gives up on a connection that hangs while its store is well.
 	attemptTimeout = 5 * time.Second
 )
@@ -55,6 +60,7 @@ type Barrier struct {
 	ignores  func(xact.ID) bool
 	listings store.ByStore[combine.Lane[listing]]
 	drains   store.ByStore[store.ByStore[combine.Lane[participants]]] // and by decider
+	helping  store.ByStore[store.ByStore[sync.Mutex]]                 // likewise
 }
 
 // A listing finds the participants that wrote the wanted tables, and hands them to their deciders' lanes.
@@ -278,7 +284,14 @@ func (b *Barrier) drain(s, decider *store.Store, job participants) error {
 		return nil
 	}
 	return b.ask(s, func(ctx context.Context, g *store.Grant) error {
-		defer time.AfterFunc(helpAfter, func() { help(ctx, g.Primary, decider, committed) }).Stop()
+		// When a store is merely slow, every drain of every router would finish the same participants.
+		after := helpAfter + rand.N(1+time.Duration(max(s.Peers()-fewHelpers, 0))*helpSpread) //nolint:gosec // they need only be spread
+		defer time.AfterFunc(min(after, timing.DoubtAfter), func() {
+			turn := b.helping.Of(s).Of(decider)
+			turn.Lock()
+			defer turn.Unlock()
+			help(ctx, g.Primary, decider, committed)
+		}).Stop()
 		_, err := g.Pool.Exec(ctx, `SELECT FROM unnest($1::bigint[]) k WHERE pg_advisory_xact_lock_shared(k) IS NULL`, locks)
 		return err
 	})

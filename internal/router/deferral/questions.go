@@ -40,11 +40,13 @@ func (d *Deferral) Wants(r *state.Request) bool {
 	return d.guest || d.beforeDraws(r.Plan) != nil || d.studyHotUse(r)
 }
 
-// UpdatesOneRow says whether a statement is a holder's update of one row, in a table that is not hot, and reads no other row but by a volatile function.
-func (d *Deferral) UpdatesOneRow(r *state.Request) bool {
+// UpdatesOneRow says whether a statement is an update of one row, in a table that is not hot, and reads no other row but by a volatile function.
+// Unless it is a holder's, its transaction must have deferred nothing, and it must be the first in its store. No row that it
+// changes under a savepoint is then one that the transaction has locked, which would take a multixact.
+func (d *Deferral) UpdatesOneRow(r *state.Request, first bool) bool {
 	u := &d.use
 	mayRead := func(f *catalog.Function) bool { return !f.Builtin && !f.Volatile } // unseen by the plan's Rereads
-	return d.holds() && r == d.running && u.template != nil && u.Kind == shape.Update && !d.hasQueue(u.Table) && u.PicksOne(&u.query) &&
+	return (d.holds() || first && !d.Any()) && r == d.running && u.template != nil && u.Kind == shape.Update && !d.hasQueue(u.Table) && u.PicksOne(&u.query) &&
 		!slices.ContainsFunc(r.Stored, func(name string) bool { return slices.ContainsFunc(d.Tx.View.Catalog.FunctionsNamed(name), mayRead) })
 }
 

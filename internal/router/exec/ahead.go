@@ -26,7 +26,9 @@ func (x *Executor) runAhead(p *txn.Participant, r *state.Request) (tag string, e
 	if r.Kind == analyze.Update {
 		p.RetireBarrier()
 	}
-	x.Tx.StartBarrier(p)
+	if x.Tx.Connected() { // or else a statement in another store is likely to retire it before the commit
+		x.Tx.StartBarrier(p)
+	}
 	x.NoteUse(p, r)
 	x.conns.Of(p).ranAhead++
 	p.Owe(beforeAhead)

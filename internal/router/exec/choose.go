@@ -17,7 +17,7 @@ func (x *Executor) Choose(r *state.Request, s strategy.Statement) (strategy.Stra
 		Alone: r.Alone, Simple: r.Simple, Followed: r.Next == 'B' || r.Next == 'P',
 		RowLimit: r.Portal.MaxRows > 0, Portal: r.Portal.Name != "", Rewritten: r.Rewritten, Temporary: x.TemporaryRules && x.UsesTemporary(r.Plan),
 	}
-	s.OneRow = s.Stores == 1 && r.Kind == analyze.Update && x.Deferral.UpdatesOneRow(r)
+	s.OneRow = s.Stores == 1 && r.Kind == analyze.Update && x.Deferral.UpdatesOneRow(r, !s.Home.Begun)
 	s.Session = strategy.Session{
 		Catalog: tx.View.Catalog, Split: len(tx.View.Seeded) > 1,
 		KeepsSnapshot: tx.KeepsSnapshot(), Frozen: tx.Frozen != nil, ChangedSchema: tx.ChangedSchema,

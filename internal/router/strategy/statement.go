@@ -81,7 +81,7 @@ type Request struct {
 	RowLimit  bool
 	Portal    bool // it leaves one open in its store
 	Rewritten bool
-	OneRow    bool // it is a holder's update that can read and change no row but one, which a unique key names
+	OneRow    bool // it is an update that can read and change no row but one, which a unique key names
 	Temporary bool // it names a temporary relation that may have a rule, which no catalog shows
 }
 
@@ -168,7 +168,7 @@ func (s *Statement) inOneStore() (Strategy, Reason) {
 	case s.mayRunAhead() && !s.Off.Has(shortcut.InsertsAhead):
 		return Ahead, "it reads only parents, whose table its transaction has written"
 	case s.mayUpdateAhead() && !s.Off.Has(shortcut.UpdatesAhead):
-		return Ahead, "it updates one row by its key, and others wait for its transaction"
+		return Ahead, "it updates one row by its key"
 	case s.mayTry(OnStandby) && s.mayUseStandby():
 		return OnStandby, "it only reads, and its session asks for a standby"
 	case s.mayTry(PipelinedReads) && s.mayPipeline() && !s.Deferring && !s.RowLimit && !s.Rewritten && PlainRead(s.Plan):
