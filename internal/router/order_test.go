@@ -3,6 +3,7 @@ package router_test
 import (
 	"fmt"
 	"testing"
+	"time"
 
 	"github.com/jackc/pgx/v5"
 	"github.com/jackc/pgx/v5/pgconn"
@@ -67,6 +68,25 @@ func TestReadShowsNoCommitWithoutAnEarlierOne(t *testing.T) {
 			require.Equal(t, rows, got)
 		})
 	}
+}
+
+func TestSchemaChangeIsMarkedUntilItIsCompleteAndNoLonger(t *testing.T) {
+	w := startWindows(t, 1, 8)
+	reader, first, other := w.Connect(1), pgtest.Connect(t, w.StoreDSN("shared")), pgtest.Connect(t, w.StoreDSN("other"))
+	marks := func(pattern string) int { // either store may decide
+		count := `SELECT count(*) FROM cleave.marks WHERE relation ~ '` + pattern + `'`
+		return number(t, first, count) + number(t, other, count)
+	}
+	runAll(t, w.writer, `CREATE FUNCTION answer() RETURNS int LANGUAGE sql AS 'SELECT 1'`)
+	trap := w.Arm("commit/decided", clustertest.Wait)
+	done := start(w.writer, `CREATE OR REPLACE FUNCTION answer() RETURNS int LANGUAGE sql AS 'SELECT 2'`)
+	trap.Wait()
+	time.Sleep(time.Second) // by which the first change alone would have taken their mark off
+	require.Positive(t, marks(`^#`))
+	require.Equal(t, 2, number(t, reader, `SELECT answer() FROM plain RIGHT JOIN (SELECT) one ON false`))
+	require.Equal(t, 2, number(t, reader, `SELECT answer() FROM seen`))
+	require.NoError(t, trap.Release(done))
+	require.Eventually(t, func() bool { return marks(`^!#`) > 0 && marks(`^[#*]`) == 0 }, clustertest.Timeout, 10*time.Millisecond)
 }
 
 // Each statement waits for a table's lock after its barrier, while the first of two commits stops short of its store.

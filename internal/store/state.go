@@ -1,6 +1,10 @@
 package store
 
-import "slices"
+import (
+	"encoding/json"
+	"slices"
+	"strings"
+)
 
 // Standing is a store's relation to a group.
 type Standing string
@@ -30,6 +34,34 @@ const AllTables = "*"
 
 // Marks lists, for each table, the deciders of the transactions that cross it. An empty name says that cuts read it.
 type Marks map[string][]string
+
+// SchemaMark is on a store's schema. A name that begins with OwnSchemaMark stands for that and AllTables, and is one process's own.
+const (
+	SchemaMark    = "#"
+	OwnSchemaMark = SchemaMark + "/"
+)
+
+// Add takes a row of cleave.marks.
+func (m Marks) Add(table string, deciders ...string) {
+	if strings.HasPrefix(table, OwnSchemaMark) {
+		m.Add(SchemaMark, deciders...)
+		table = AllTables
+	}
+	m[table] = append(m[table], deciders...)
+}
+
+// UnmarshalJSON adds each.
+func (m *Marks) UnmarshalJSON(text []byte) error {
+	var rows map[string][]string
+	err := json.Unmarshal(text, &rows)
+	if *m = nil; rows != nil {
+		*m = make(Marks, len(rows))
+	}
+	for table, deciders := range rows {
+		m.Add(table, deciders...)
+	}
+	return err
+}
 
 // State is what a store tells those who follow it. It is never changed once published.
 type State struct {

@@ -250,7 +250,8 @@ func (g *gate) planHolds(rows [][][]byte, closed gates) bool {
 	versions, fresh := map[string]bool{}, &store.State{Marks: store.Marks{}}
 	for _, row := range rows {
 		if since, table, decider := row[2], string(row[3]), string(row[4]); since != nil {
-			versions[string(since)], fresh.Marks[table] = true, append(fresh.Marks[table], decider)
+			versions[string(since)] = true
+			fresh.Marks.Add(table, decider)
 		}
 	}
 	isOpen := func(decider string) bool {

@@ -28,6 +28,7 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
+	"golang.org/x/sync/errgroup"
 
 	"cleave/internal/base/crashpoint"
 	"cleave/internal/base/stack"
@@ -108,8 +109,14 @@ func (c *Committer) Commit(ctx context.Context, participants []Participant, deci
 	return err
 }
 
-func (c *Committer) commit(ctx context.Context, participants []Participant, decider *store.Store, decide func(context.Context, ID) error) error {
-	t, err := c.begin(ctx, participants, decider)
+func (c *Committer) commit(ctx context.Context, participants []Participant, decider *store.Store, decide func(context.Context, ID) error) (err error) {
+	var schemaMark string
+	if slices.ContainsFunc(participants, changesSchema) {
+		var leave func(bool)
+		schemaMark, leave = c.marker.enterSchemaMark(participants)
+		defer func() { leave(err == nil) }()
+	}
+	t, err := c.begin(ctx, participants, decider, schemaMark)
 	if err != nil {
 		for _, p := range participants {
 			p.Release()
@@ -151,7 +158,7 @@ func (c *Committer) MarkQueued(ctx context.Context, at *store.Store, g *store.Gr
 }
 
 // begin names the transaction and marks its tables.
-func (c *Committer) begin(ctx context.Context, participants []Participant, decider *store.Store) (*transaction, error) {
+func (c *Committer) begin(ctx context.Context, participants []Participant, decider *store.Store, schemaMark string) (*transaction, error) {
 	g := decider.Last()
 	if !g.Valid() {
 		waiting, cancel := context.WithTimeout(ctx, patience)
@@ -167,15 +174,23 @@ func (c *Committer) begin(ctx context.Context, participants []Participant, decid
 		t.id.Serial = participants[i].Rank.Serial
 	}
 	names := make([]string, 0, len(participants))
+	var marking errgroup.Group
 	for _, p := range participants {
 		if g := p.Store.Last(); g != nil {
 			p.Wrote = withNewNames(g.State, p.Wrote)
 		}
-		if err := c.marker.Ensure(ctx, p.Store, p.Wrote, decider.Name, t.id.DecisionEpoch); err != nil {
+		if changesSchema(p) { // in all stores at once, since it has its tables locked
+			marking.Go(func() error {
+				return c.marker.Ensure(ctx, p.Store, withSchemaMark(p.Wrote, schemaMark), decider.Name, t.id.DecisionEpoch)
+			})
+		} else if err := c.marker.Ensure(ctx, p.Store, p.Wrote, decider.Name, t.id.DecisionEpoch); err != nil {
 			return nil, fmt.Errorf("mark tables: %w", err)
 		}
 		t.participants = append(t.participants, &participant{Participant: p, gid: GID{t.id, c.origin, MaskOf(p.Wrote), p.Store.Index}})
 		names = append(names, p.Store.Name)
+	}
+	if err := marking.Wait(); err != nil {
+		return nil, fmt.Errorf("mark tables: %w", err)
 	}
 	t.id.Prepared = strings.Join(names, ",")
 	return t, nil

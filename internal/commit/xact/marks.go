@@ -3,7 +3,9 @@ package xact
 import (
 	"context"
 	"fmt"
+	"maps"
 	"slices"
+	"strings"
 	"sync"
 
 	"github.com/jackc/pgx/v5"
@@ -30,7 +32,7 @@ const (
 const NoTable = "-"
 
 // Schema is marked, together with store.AllTables, for a participant that has run DDL. Every statement reads it.
-const Schema = "#"
+const Schema = store.SchemaMark
 
 // SchemaCrossed says whether a prepared transaction that ran DDL may have been decided.
 func SchemaCrossed(state *store.State) bool {
@@ -104,7 +106,7 @@ func marked(state *store.State, table string, match func(decider string) bool) b
 	return false
 }
 
-// How many decision epochs a mark lasts after its last use, at most. A mark on all tables, which DDL makes, taxes every read of
+// How many decision epochs a mark lasts after its last use, at most. A mark on all tables, which DDL and dynamic SQL make, taxes every read of
 // the store, and a QueuedMark every update of its table, so those go sooner.
 const (
 	markEpochs      = 600
@@ -119,6 +121,8 @@ const (
 type Marker struct {
 	stores *store.Set
 	lanes  store.ByStore[combine.Lane[wantedMarks]]
+
+	schema schemaMarks
 
 	mu    sync.RWMutex
 	until map[markKey]int64
@@ -178,6 +182,12 @@ func (m *Marker) Covers(s *store.Store, tables []string, decider string, epoch i
 	return covered
 }
 
+func (m *Marker) forget(table string) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	maps.DeleteFunc(m.until, func(key markKey, _ int64) bool { return key.Name == table })
+}
+
 func (m *Marker) check(s *store.Store, tables []string, decider string, epoch int64) (covered, ageing bool) {
 	m.mu.RLock()
 	defer m.mu.RUnlock()
@@ -192,7 +202,7 @@ func (m *Marker) check(s *store.Store, tables []string, decider string, epoch in
 }
 
 func lifetime(decider, table string) int64 {
-	if decider == QueuedMark || table == store.AllTables || table == Schema {
+	if decider == QueuedMark || table == store.AllTables || strings.HasPrefix(table, Schema) {
 		return wholeMarkEpochs
 	}
 	return markEpochs

@@ -49,8 +49,10 @@ func (x *Executor) vouchSoFar(a *answer) bool {
 
 // mayHaveNewCode asks the store when an answer begins. The statement has its locks by then, so only its functions can change later.
 func (x *Executor) mayHaveNewCode(a *answer) bool {
-	r, at, known := a.to, a.from.Store, x.Tracker.Latest().Catalog.Version
-	if r.Plan == nil || !x.mayBeOutplanned(r) || a.schema != 0 && (!r.State.Calls || known <= a.schema && !xact.SchemaCrossed(at.Last().State)) {
+	r, at := a.to, a.from.Store
+	state := at.Last().State
+	known := max(x.Tracker.Latest().Catalog.Version, state.Schema)
+	if r.Plan == nil || !x.mayBeOutplanned(r) || a.schema != 0 && (!r.State.Calls || known <= a.schema && !xact.SchemaCrossed(state)) {
 		return false
 	}
 	ctx, cancel := context.WithTimeout(x.Tx.Context(), store.HoldLimit)

@@ -245,7 +245,10 @@ func (tx *Tx) followSchema(p *Participant) error {
 	}
 	g := p.Store.Last()
 	version := g.State.Schema
-	changing := func(p *Participant) bool { return p.begun && xact.SchemaCrossed(p.Store.Last().State) }
+	changing := func(other *Participant) bool {
+		state := other.Store.Last().State
+		return other.begun && (xact.SchemaCrossed(state) || state.Schema > p.planned)
+	}
 	if version <= p.planned && len(tx.participants) > 1 && slices.ContainsFunc(tx.participants, changing) { // so lately that no lease has told of it
 		ctx, cancel := context.WithTimeout(tx.ctx, store.HoldLimit)
 		defer cancel()
