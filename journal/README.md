@@ -116,6 +116,7 @@ One entry for each design decision: the problem, the options with their numbers,
 | [small-pools](small-pools.md) | Why did a small sale stall on a stock PostgreSQL? |
 | [written-once](written-once.md) | Which logic was written twice, and why do calls to a coordinator not use gRPC? |
 | [scale](scale.md) | What gave way at scale, and in what order? |
+| [barrier-traffic](barrier-traffic.md) | Why did the peak day pass a barrier for every statement? |
 | [heat](heat.md) | When is a table hot? |
 | [logins](logins.md) | How do many routers keep from burying a slow store, and one full store from refusing another's clients? |
 | [many-routers](many-routers.md) | What does a store pay for each router, and what happens in an overload? |

@@ -15,7 +15,7 @@ import (
 
 // While a schema change may be prepared in a store, every statement there passes a barrier. An ordinary mark must outlast its decision
 // epochs, since any process may be relying on it. So schema changes use one under a name that only their own process knows, which
-// stands for Schema and store.AllTables. That process takes it off once they are complete. After any doubt it is left to run out.
+// stands for Schema and store.AllTables. That process takes it off once they are complete. After any doubt it is left to run out. See journal/barrier-traffic.md.
 
 // schemaLinger spares a run of schema changes a new mark for each.
 const schemaLinger = 500 * time.Millisecond

@@ -64,6 +64,22 @@ func TestAnOpenTransactionCannotReadAnOldCopy(t *testing.T) {
 	exec(t, bystander, `TABLE customers; COMMIT`)
 }
 
+// Routers send such a write with no read guard ahead of it.
+func TestAWriteOfNoRowCannotReadAnOldCopy(t *testing.T) {
+	source, _ := pair(t)
+	const asRouter = `SET cleave.epochs = '1'; SELECT pg_advisory_lock_shared(1668052594, 1)` // or the hand-over would end it
+	var conns []*pgx.Conn
+	for _, write := range []string{`UPDATE orders SET note = '' WHERE false`, `DELETE FROM events WHERE day = 99`} {
+		conns = append(conns, source.app(asRouter, `PREPARE cached AS `+write+`; EXECUTE cached; COMMIT`, `BEGIN`, `TABLE orders`, `TABLE events`))
+	}
+	attempt, _ := source.raise()
+	_, err := fence.HandOver(t.Context(), source.db, 1, attempt)
+	require.NoError(t, err)
+	for _, conn := range conns {
+		refused(t, conn, `EXECUTE cached`)
+	}
+}
+
 func TestAProcedureThatCommitsCannotReadAFrozenCopy(t *testing.T) {
 	source, _ := pair(t)
 	var token string
