@@ -24,6 +24,7 @@ One entry for each design decision: the problem, the options with their numbers,
 | [mixed-traffic](mixed-traffic.md) | What did writes wait for in a large schema under mixed traffic? |
 | [renewals](renewals.md) | How does a slow order keep its place at a hot row? |
 | [slack](slack.md) | What if a failover falls in a flip? |
+| [felt-migrations](felt-migrations.md) | Why do other tables feel a migration? |
 | [catalog-pieces](catalog-pieces.md) | How does a router learn of DDL without reading the whole schema? |
 | [hidden-work](hidden-work.md) | How does a refusal get past a function's handlers, and its DDL to the other stores? |
 | [overtaken-statements](overtaken-statements.md) | How does a router learn that a migration has overtaken a statement? |
@@ -53,6 +54,7 @@ One entry for each design decision: the problem, the options with their numbers,
 | [general-path](general-path.md) | Which round trips does a transaction make that its client did not? |
 | [barrier](barrier.md) | How is a reader kept from seeing half of a commit? |
 | [cut](cut.md) | How do several stores show one moment? |
+| [shared-cuts](shared-cuts.md) | How do many routers share a cut? |
 | [joins](joins.md) | How does a statement run whose tables live apart? |
 | [stages](stages.md) | How could one statement write several stores? |
 | [routines](routines.md) | How does a trigger or function use several stores? |
