@@ -16,7 +16,34 @@ The counts are from traces of each wait, with `dev up --round-trip 3ms` and thre
 
 Leaving early was [tried before](bugs/guest-in-doubt-stops-sales-in-unrelated-stores.md), when every batch waited for the guest's router with no limit. Now the wait is in the store, and a barrier ends it after 200 ms.
 
-Only holders run ahead. Nobody waits for the others, and what the savepoint would cost them was not measured.
+A transaction that holds no hot row runs ahead too, but only with its first statement in a store.
+
+## Figures
+
+These are single runs on four cores of a busy machine, at that round trip. An amendment's stay is the sum of its traced waits, with 3 R for the hops that the trace lacks. The new build also has other work on ids and rehearsals.
+
+| | Before | After |
+| --- | --- | --- |
+| An amendment's stay, beside 100 orders/s | 79 ms | 49 ms |
+| `locking-long`, `locking-returning`, `locking-mutex`, orders/s from 8 clients | 28, 53, 48 | 26, 61, 52 |
+
+The second row is within the noise of such runs. **The aims for checkouts that lock, 0.45 of one PostgreSQL and a day of 700 orders/s, are not met**, and were not run at full size.
+
+[Switches](../experiments/stay/policies.patch), which apply to 5c2b74d9, then tried other rules for the guests' gaps on 32 cores. All three groups were reversible, and each rule had 4 s in each of six runs, in random order.
+The host was short of processors, so the 4,500 orders/s that were offered were an overload throughout. These are medians and ranges.
+
+| Rule | Orders/s | A batch's wait for its turn, ms |
+| --- | --- | --- |
+| The guest passes its barrier, and stays until it is finished | 3,000 (2,180-3,200) | 55 (41-67) |
+| **As it is now** | 2,930 (2,730-3,570) | 44 (35-63) |
+| A lane's pace includes the gaps | 3,210 (2,680-3,550) | 38 (32-39), and 10 more before the batch starts |
+| Two batches under way, not four | 3,220 (2,800-3,520) | 44 (36-52) |
+| Guests gather for 25 ms, not 10 | 2,960 (2,630-3,550) | 46 (36-57) |
+| Guests go only in gaps | 2,790 (2,410-3,230) | 48 (41-58) |
+| That, with 15 ms between gaps, and the pace | 3,130 (2,300-3,640) | 42 (34-52) |
+
+No difference in rate is beyond the noise, so no rule changed. The pace is the one to try again on a quiet machine. Each run had 2-9 failures of unknown kind. In a like overload on four cores, the one failure was an amendment that its row could not serve.
+The hottest row gets 29 amendments a second at 5,000 orders/s, and nearly every batch has that row. So a stay of 15 ms takes 44% of the batches' time under any rule.
 
 ## What is left
 
@@ -39,7 +66,7 @@ Only holders run ahead. Nobody waits for the others, and what the savepoint woul
 ## Checkouts that lock
 
 `locking-long` has its rows for 10 round trips of its client's, 8 of its statements' to the stores, and 2 W. One PostgreSQL has the first 10, and W - R.
-So its ceiling is about half of one PostgreSQL's rate, and a day in which half of 700 orders a second lock would keep the hottest row busy for longer than there is time.
+So its ceiling is about half of one PostgreSQL's rate. If half of 700 orders a second lock, 100 of those want the hottest row, so a stay must be well under 10 ms. On four busy cores `locking-long`'s was about 20.
 
 One cross-store transaction that another store has decided, such as an amendment before the table was hot, marks the hot table as crossed for ten minutes.
 Each statement on it then waits for a listing, which adds 5 R to `locking-long` and 4 to `locking-absolute`. That is still so.
