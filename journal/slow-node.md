@@ -57,6 +57,8 @@ A machine that woke for 5 ms at a time was never replaced. Each waking was a sig
 | The primary resigns when it sees a second standstill | Not built. It sees that one only as it ends, which is a whole pause later than its standbys could. |
 | **The primary says whether it has just stood still, and its standbys give it 300 ms to answer otherwise** | Chosen. A thread that is late, and has not waited for a CPU, has stood still. The kernel counts that wait in `schedstat`. |
 
+**Wrong guess.** The sleep was first timed in Go. Beside 20 busy goroutines on one processor that saw standstills, since the wait for Go's scheduler is none for a CPU. Timed in C, it saw none.
+
 The model is unchanged, since it lets any node start a term at any time.
 
 Milliseconds from the first pause until a lease on another primary, the worst of four faults (`BenchmarkFailover/machine_stutters`, on four cores of a busy machine, at about 5,000 writes a second).

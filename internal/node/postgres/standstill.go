@@ -1,18 +1,40 @@
 package postgres
 
+/*
+#include <stdio.h>
+#include <time.h>
+#include <unistd.h>
+
+static long long queued_so_far(int stats) {
+	char text[64] = {0};
+	long long queued, slices;
+	return pread(stats, text, sizeof text - 1, 0) > 0 && sscanf(text, "%*s %lld %lld", &queued, &slices) == 2 && slices > 0 ? queued : -1;
+}
+
+// nap returns how late it has woken. Queued is negative if the kernel keeps no count.
+static long long nap(int stats, long ns, long long *queued) {
+	struct timespec from, to, length = {0, ns};
+	long long before = queued_so_far(stats);
+	clock_gettime(CLOCK_MONOTONIC, &from);
+	nanosleep(&length, NULL);
+	clock_gettime(CLOCK_MONOTONIC, &to);
+	*queued = before < 0 ? -1 : queued_so_far(stats) - before;
+	return (to.tv_sec - from.tv_sec) * 1000000000LL + to.tv_nsec - from.tv_nsec - ns;
+}
+*/
+import "C"
+
 import (
 	"context"
-	"fmt"
 	"os"
 	"runtime"
 	"sync/atomic"
 	"time"
-
-	"golang.org/x/sys/unix"
 )
 
 // A machine that keeps being paused, and wakes for a moment each time, looks to its peers like one that is overloaded. Another primary
 // helps only with the first. The kernel can tell them apart: a thread of an overloaded machine is late because it has waited for a CPU.
+// The sleep is timed in C, since a goroutine also waits for Go's scheduler, which the kernel does not count.
 
 const (
 	watchEvery  = 25 * time.Millisecond
@@ -33,22 +55,17 @@ func (s *standstills) watch(ctx context.Context) {
 		return
 	}
 	defer stats.Close()
-	var before time.Duration
-	for text, last := make([]byte, 64), time.Now(); ctx.Err() == nil; {
-		nap := unix.NsecToTimespec(int64(watchEvery))
-		_ = unix.Nanosleep(&nap, nil) // a signal only brings the turn forward
-		now := time.Now()
-		n, _ := stats.ReadAt(text, 0)
-		var ran, waited time.Duration
-		var slices int64
-		if _, err := fmt.Sscan(string(text[:n]), &ran, &waited, &slices); err != nil || slices == 0 {
+	for ctx.Err() == nil {
+		var counted C.longlong
+		late := time.Duration(C.nap(C.int(stats.Fd()), C.long(watchEvery), &counted))
+		queued, now := time.Duration(counted), time.Now()
+		if queued < 0 {
 			return
 		}
-		if late, queued := now.Sub(last)-watchEvery, waited-before; late-queued >= standstill && queued < late/4 {
+		if late-queued >= standstill && queued < late/4 {
 			s.ended.Store(&now)
 		}
-		last, before = time.Now(), waited
-		s.turned.Store(new(last))
+		s.turned.Store(&now)
 	}
 }
 
