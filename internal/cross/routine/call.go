@@ -88,7 +88,7 @@ func (w *writer) sqlStatement(sql, into string, strict bool, whole string) strin
 	case query != nil:
 		limit(query, 1)
 	default:
-		return w.add(c, tree, takeRows) + " IF cleave_count > 1 THEN RAISE too_many_rows USING MESSAGE = 'query returned more than one row', " +
+		return w.add(c, tree, takeRows) + setFound + " IF cleave_count > 1 THEN RAISE too_many_rows USING MESSAGE = 'query returned more than one row', " +
 			"HINT = 'Make sure the query returns a single row, or use LIMIT 1.'; END IF; " + mark(c, rowsMark) + " " + into + ";"
 	}
 	return w.add(c, tree, takeRows) + mark(c, rowsMark) + " " + into + ";"

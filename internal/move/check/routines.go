@@ -25,6 +25,19 @@ func (m *move) survey() *routine.Survey {
 	}
 }
 
+// routersRun says whether they would run every call of a function, a statement at a time.
+func (m *move) routersRun(f *catalog.Function) bool {
+	survey := m.survey()
+	if f.Result != "trigger" {
+		return survey.Apart(tablesOf(m.analyzer.Routine(f, m.path))) && survey.Function(f, m.path) == nil
+	}
+	return !slices.ContainsFunc(m.Relations, func(table *catalog.Relation) bool {
+		return slices.ContainsFunc(table.Triggers, func(t *catalog.Trigger) bool {
+			return t.Function == f && m.triggerObstacle(m.survey(), table, t) != nil
+		})
+	})
+}
+
 // triggerObstacle tries each kind of write that fires a trigger.
 func (s *schema) triggerObstacle(survey *routine.Survey, table *catalog.Relation, t *catalog.Trigger) error {
 	if t.Before || t.Instead || t.Deferrable || t.Events&catalog.Truncate != 0 {

@@ -84,7 +84,7 @@ func (m *move) checkFunctions(ctx context.Context) error {
 	for _, f := range m.ownFunctions() {
 		plan := m.analyzer.Routine(f, m.path)
 		crossing := plan.Notes && slices.ContainsFunc(plan.Writes, m.hasCrossingKey)
-		if crossing && f.Result != "trigger" && m.cuts(tablesOf(plan)) && m.survey().Function(f, m.path) == nil {
+		if crossing && m.routersRun(f) {
 			continue // a router checks the keys after each of its statements
 		}
 		finding := Finding{Verdict: Costs, Kind: "function", Subject: signature(f)}

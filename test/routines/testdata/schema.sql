@@ -165,6 +165,16 @@ BEGIN
     same := same AND FOUND;
 END $$;
 
+CREATE FUNCTION take_all() RETURNS boolean LANGUAGE plpgsql AS $$
+DECLARE
+    rest int;
+BEGIN
+    DELETE FROM orders WHERE id = -1;
+    UPDATE stock SET free = 0 RETURNING free INTO rest;
+EXCEPTION WHEN too_many_rows THEN
+    RETURN FOUND;
+END $$;
+
 CREATE FUNCTION dawdle(rounds int) RETURNS void LANGUAGE plpgsql AS $$
 BEGIN
     INSERT INTO orders (id) VALUES (rounds);
