@@ -19,6 +19,9 @@ The mark is renamed and not deleted, since a cut outlasts only the versions that
 
 The cost is that each migration after a pause waits for every router's word while it has its locks. It asks all stores at once, where a first mark asked them in turn.
 
+In one run each of 5,900 reads, updates and blocks on tables that are not crossed, beside an `ADD COLUMN` every 5 s, listings fell from 9,613 to 994, and the mean latency from 2.8 ms to 2.3.
+The migrations took 210-270 ms either way, with two routers. The peak day was not run again.
+
 ## Transfers
 
 Each update by key waited for a barrier, and the commit for a third. A holder's update already ran ahead of its barrier, under a savepoint. So does any transaction's first in a store now.
