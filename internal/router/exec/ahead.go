@@ -1,6 +1,9 @@
 package exec
 
 import (
+	"time"
+
+	"cleave/internal/commit/xact"
 	"cleave/internal/pg/sqlstate"
 	"cleave/internal/pg/wire"
 	"cleave/internal/router/state"
@@ -22,12 +25,18 @@ var (
 	undoAhead   = wire.Query{SQL: "ROLLBACK TO cleave_ahead"}
 )
 
+// stuckAhead is when an update begins a barrier after all. Its row may be held by a participant that only a barrier's help will finish soon.
+const stuckAhead = 50 * time.Millisecond
+
 func (x *Executor) runAhead(p *txn.Participant, r *state.Request) (tag string, err error) {
 	if r.Kind == analyze.Update {
 		p.RetireBarrier()
 	}
-	if x.Tx.Connected() { // or else a statement in another store is likely to retire it before the commit
+	if x.Tx.Connected() {
 		x.Tx.StartBarrier(p)
+	} else { // a statement in another store is likely to retire it before the commit
+		written := []xact.Table{{Store: p.Store, Name: r.Writes[0].Qualified}}
+		defer time.AfterFunc(stuckAhead, func() { x.Tx.BarrierFor(written) }).Stop()
 	}
 	x.NoteUse(p, r)
 	x.conns.Of(p).ranAhead++
