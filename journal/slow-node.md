@@ -64,13 +64,13 @@ The model is unchanged, since it lets any node start a term at any time.
 Milliseconds from the first pause until a lease on another primary, the worst of four faults (`BenchmarkFailover/machine_stutters`, on four cores of a busy machine, at about 5,000 writes a second).
 Before is one fault each, given 12 s.
 
-| Each pause, ms | Before | With 700 ms of patience | With 300 ms |
-| --- | --- | --- | --- |
-| 120 | Replaced | 1,552 | 1,343 |
-| 200 | Not replaced | 1,676 | 1,439 |
-| 300 | Not replaced | 1,436 | 1,703 |
-| 450 | Replaced after about 10 s | 1,296 | 1,315 |
-| 570 | Not replaced | 1,414 | 1,416 |
+| Each pause, ms | Before | With 700 ms of patience | With 300 ms | And timed in C |
+| --- | --- | --- | --- | --- |
+| 120 | Replaced | 1,552 | 1,343 | 1,373 |
+| 200 | Not replaced | 1,676 | 1,439 | 1,258 |
+| 300 | Not replaced | 1,436 | 1,703 | 1,420 |
+| 450 | Replaced after about 10 s | 1,296 | 1,315 | 1,279 |
+| 570 | Not replaced | 1,414 | 1,416 | 1,426 |
 
 One long pause takes 821 ms. `BenchmarkOverload` had no election in two minutes on two cores, with the 700 ms. I did not trace the 1,703.
 
