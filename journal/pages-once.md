@@ -36,15 +36,23 @@ With 3 million rows, 2,000 writes a second, 256 MB of buffers and a `max_wal_siz
 
 **The governor is what limits the copy there.** The cores had room for eight chunks throughout, and it ran about one. Its probes took 3-8 ms in many windows, against 1 when quiet, and did so at a share of 0.4 as at 1.8.
 So the harm probably comes with each flush of 4 MB, and not with their number. The writers' p99 is 2.4-3 times as long all the same, where the goal is 2. Smaller chunks were not tried, nor a disk for each store.
-Logical replication's half of these runs failed: its subscription was in a store, which refuses one. That is mended.
+Logical replication's half of these runs failed: its subscription was in a store, which refuses one. That is mended, and the two have since met only on four busy cores, with 2 million rows in memory:
+
+| Single runs | Seconds to catch up | The log, over the table | The writers' p99, ms: before; during |
+| --- | --- | --- | --- |
+| Logical replication | 18.4 | 3.94 | 8; 9 |
+| cleave | 21.4, and 7.7 to verify | 1.25 | 7; 13 |
+
+**So half of its time has not been shown.** 900 million rows have not been run.
 
 ## Bounds
 
 - **Stale rows** were found by a join and deleted through one array, which holds 67 million places. They are now deleted in the order of their places, from a temporary table. The join spills to disk.
+  One run with 67.2 million parked keys left the right 101 rows, after 16 minutes on a busy core. Half of that went on noting the keys as missing. It is still one transaction in the target, which a pause or DDL starts again.
 - **The keys that the relay waits for** at the end of a copy are at most a million.
 - **A batch of over 4 million entries** only parks its keys, as [one that DDL interrupts](giving-way.md#a-backlog) does. It reads the outbox 16 MB at a time, each under a new snapshot, and tests each
   entry's id against the batch's. So only the first count of the entries holds a long snapshot of the owner. Slices by transaction id would each have had a saved position, but each would have read the whole outbox, which has no index.
-  A mover that dies while it parks starts that again.
+  A mover that dies while it parks starts that again. The bound has a price: 3.3 million skewed entries took two workers 21.7 s this way, and 11.5 s as one batch. Ten minutes at 55,000 writes a second have not been run.
 - **A large index** has its own connection, which a new term spares. So only the loss of the mover or of the target restarts it. It writes no row, so it needs its load and not the term.
 - **A table with no key** is still settled in one statement. Its changes cancel each other out, and each slice would scan the table.
 
@@ -55,7 +63,7 @@ It never holds back live changes: one under the rate of writes would keep a move
 
 The time left is the effort left, at the pace since the operator last changed it. A row's copy counts 1, and 1 more for each 150 bytes. Each of its index entries counts 0.7, and verifying it half of its copy.
 From halfway that gave 1.0 times the true time on four cores, and 1.4-2.4 times on 32, where the disk held back the copy alone. So the later steps are now eased by the square root of
-the chunks that the cores had room for, over those that ran. That is a fit to these two machines, and has not been run again on the larger.
+the chunks that the cores had room for, over those that ran. That is a fit to these two machines. The smaller then gave 0.98 at halfway and 0.75 at three quarters, and the larger has not been run again.
 
 ## Following
 
@@ -91,3 +99,4 @@ A statement trigger would spare bulk updates most of their 10 µs, and cost sing
 Declaring, moving, flipping and finishing a table of one row takes 3 s, and 4.9 s of CPU in all processes. The guess was that describing the schema eight times was most of that. It is 8%.
 The profile is flat: 61% is PostgreSQL's, mostly parsing and planning in backends that run each function once, and about a second is what the cluster uses when it is idle.
 Three catalog queries were needlessly slow. One of them named 3,300 built-in functions by `regprocedure`, which takes time with the square of their number.
+They took about 0.2 s together, which is within the noise: three alternated runs gave 3.9-4.2 s of CPU before, and 3.6-4.4 after.
