@@ -19,6 +19,7 @@ One entry for each design decision: the problem, the options with their numbers,
 | [departures](departures.md) | Who can still touch an old copy, and how are they caught? |
 | [felt](felt.md) | What does a sale feel of its cold start, of new groups and of a flip? |
 | [foretold-flips](foretold-flips.md) | Why were orders slow long after a flip's stall, and what can be done before it? |
+| [after-a-flip](after-a-flip.md) | What does a busy sale still wait for around a flip? |
 | [open-in-moves](open-in-moves.md) | What is still open in moves and stores, and what was tried? |
 | [crowds](crowds.md) | How does a flip get past a queue that no hold can drain? |
 | [mixed-traffic](mixed-traffic.md) | What did writes wait for in a large schema under mixed traffic? |

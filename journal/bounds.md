@@ -36,6 +36,16 @@ Its direct clients can come before that, during the rolling restart of an upgrad
 
 A shared pipeline no longer commits its own replicated write. That way had [won narrowly](sale-day.md#what-lost) over a separate write, which stores with no bounds now have.
 
+## Gain
+
+`blind-orm` from 128 clients, over three stores of three nodes on four shared cores, one run of 6 s each. The writes are the logs' messages, less those of an idle cluster.
+
+| | Before | After |
+| --- | --- | --- |
+| Replicated writes for ids, for each order | 0.46 | 0.02 |
+| Orders a second | 675 | 838 |
+| Median; p99, ms | 171; 283 | 135; 222 |
+
 ## Costs
 
 - A failover leaves a gap of about 2 s of ids in a busy sequence, and 100,000 at most. A sequence under 64 draws a second, one that cycles and one near its end get no bound.

@@ -86,7 +86,11 @@ func (l *leg) answer(ctx context.Context, job Job, epoch int64, refusal string) 
 	})
 }
 
-const longestRest = 250 * time.Millisecond
+// A full machine takes several times a stall to work off what that has held. See journal/after-a-flip.md.
+const (
+	restsPerStall = 8
+	longestRest   = 700 * time.Millisecond
+)
 
 func (l *leg) runFlip(ctx context.Context, job Job) error {
 	ctx, stop := l.while(ctx, func(j Job) bool {
@@ -111,7 +115,7 @@ func (l *leg) runFlip(ctx context.Context, job Job) error {
 		},
 	})
 	if err == nil { // the next leg begins with logins and with changes that drop plans, which can wait for the held work
-		sleep.For(ctx, min(3*flip.Stall, longestRest))
+		sleep.For(ctx, min(restsPerStall*flip.Stall, longestRest))
 	}
 	if err == nil || errors.Is(err, fence.ErrLost) && !l.stillOwner(ctx) {
 		return errTurned
