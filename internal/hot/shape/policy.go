@@ -35,9 +35,11 @@ func (w *writer) policies(spec *Spec) (passes string, settings []string) {
 	w.repeats = true
 	admits, shows := w.combine(func(p Policy) string { return p.Admits }), w.combine(func(p Policy) string { return p.Shows })
 	w.repeats = false
-	spec.Settings = slices.Compact(slices.Sorted(slices.Values(w.query.Rereads[earlier:])))
+	read := slices.Compact(slices.Sorted(slices.Values(w.query.Rereads[earlier:])))
+	w.block(slices.ContainsFunc(read, func(name string) bool { return !strings.Contains(name, ".") }), errPolicy)
+	// Its casts and operators may heed any style. A batch's inserts keep its own search_path, which only current_schema could show.
+	spec.Settings = slices.DeleteFunc(append(read, styles...), func(name string) bool { return name == "search_path" })
 	for _, name := range spec.Settings {
-		w.block(!strings.Contains(name, "."), errPolicy)
 		settings = append(settings, "pg_catalog.current_setting("+literal.Text(name)+", true)")
 	}
 	return fmt.Sprintf("CASE WHEN pg_catalog.row_security_active(%s::pg_catalog.regclass) THEN pg_catalog.current_setting('row_security')::pg_catalog.bool AND %s AND %s ELSE true END",
@@ -45,6 +47,7 @@ func (w *writer) policies(spec *Spec) (passes string, settings []string) {
 }
 
 // combine returns the condition that one of the role's permissive policies holds, and all of its restrictive ones.
+// It evaluates every permissive one, since PostgreSQL may come first to one that raises an error.
 func (w *writer) combine(expression func(Policy) string) string {
 	some, all := []string{"false"}, []string{"true"}
 	for _, p := range w.table.Policies {
@@ -64,13 +67,16 @@ func (w *writer) combine(expression func(Policy) string) string {
 			all = append(all, term)
 		}
 	}
-	return "(" + strings.Join(some, " OR ") + ") AND " + strings.Join(all, " AND ")
+	return "(true = ANY (ARRAY[" + strings.Join(some, ", ") + "])) AND " + strings.Join(all, " AND ")
 }
 
 // plainPolicy returns an expression as the rehearsal evaluates it. The batch must get the same result.
 func (w *writer) plainPolicy(expression string) string {
 	n, timeUses := w.parse(expression), w.timeUses
 	w.block(len(analyze.Find[*pg.SubLink](n)) > 0, errPolicy)
+	for _, keyword := range analyze.Find[*pg.SQLValueFunction](n) {
+		w.block(keyword.GetOp() == pg.SQLValueFunctionOp_SVFOP_CURRENT_SCHEMA, errPolicy)
+	}
 	for _, call := range analyze.Find[*pg.FuncCall](n) {
 		schema, name := analyze.SplitName(call.GetFuncname())
 		w.block(name != "current_setting" && !slices.ContainsFunc(w.catalog.Functions(nil, schema, name), w.isPure), errPolicy)

@@ -22,7 +22,7 @@ type Spec struct {
 	Update     *Change
 
 	RowSecurity bool     // of an insert, which must then have its own role, and cannot be copied
-	Settings    []string // that its policies read
+	Settings    []string // that its policies read, or may heed
 }
 
 // Target is a table, and the definition that its statements were rehearsed under.
