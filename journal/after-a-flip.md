@@ -17,7 +17,7 @@ The times below are from 32 cores, with a sale day of 3,000 orders/s on 768 pool
 | [A cut and two batches](bugs/cut-and-two-batches-wait-for-each-other.md), which waited for each other | A batch does not follow one that is undecided. | 120 ms for all orders, about once in a split |
 | **A second wave**, when the relay starts backwards | The mover rests for eight stalls, 700 ms at most, and not for three and 250. | See below |
 
-The second wave comes when the mover takes the guards off the new owner's tables, one after another, and starts to verify the old copy. The first drops every plan that was warmed; the share of each was not measured.
+The second wave comes when the mover guards the old copy, takes the guards off the new owner's tables, which drops their warm plans, and starts the relay and a verification.
 After 250 ms it met the stall's own backlog.
 
 | Runs in turn | Three stalls | Eight stalls |
@@ -34,7 +34,9 @@ The cost: a busy flip's command takes up to 450 ms longer, and so does the wait 
 
 ## What stands in the way
 
-- **The second wave still passes 100 ms, for about 300 ms.** Taking all guards off in one transaction would drop the plans once. Or the follower could lose them before it is warmed. Neither was tried.
+- **The second wave still passes 100 ms, for about 300 ms.** Its four parts were set 600 ms apart, in six flips at 900 orders/s on twelve shared cores. From a median of about 30 ms, the relay's start gave 50-167,
+  though it then had a longer backlog; the new owner's guards 31-94; the old copy's 32-87; and the verification 29-62. No part stood out enough to keep them apart for good.
+- In those runs a first flip's worst median, 175-310 ms, came 100-300 ms after the stall. That is when the held joins follow, and first span two stores. It is not traced.
 - **The wait for open orders** is 34-83 ms of a stall of 65-118. The drain is 11-23, the hand-over 6-9, and the other three steps 1-5 each. Most of the hand-over is three readings of `pg_locks`, at 2 ms each.
 - **While any group is captured, the median is 51-118 ms,** against 46-51 after the split. So most slow orders of these runs were near no stall.
 - The cold start's slowest order took 326-422 ms.
