@@ -47,6 +47,29 @@ The checkout's triggers then run once each, and its function twice. `guessed_cou
 The router decides for each statement, so no step of a move has to. One that decides wrongly fires the trigger itself, which meets the guards and applies nothing.
 It hands over from the start of a move, since a flip could come between its decision and the statement. All of a table's `AFTER` triggers go together, which keeps their order.
 
+## Figures
+
+The checkout as a chain of triggers, and as one function: two of 300 products by Zipf, four stores of three nodes, 16 virtual cores each.
+
+| | Triggers | Function |
+| --- | --- | --- |
+| Orders/s, closed loop, one run: unsplit, and split | 1,415 and 163: **0.12** | 1,810 and 206: **0.11** |
+| 100/s through three moves, a reversal and the finishes | p99 138 ms, none failed | p99 107 ms, none failed |
+| The same, while the host kept the cores waiting for 271 s and not 59 | 231 failed | 228 failed |
+
+The aim was 0.3, and is missed. The busiest product is in about 30% of orders, so 163-206 a second means that each holds it for 16-20 ms, and 100 a second leaves little slack.
+On four busy cores that day failed too. In the one such run whose errors were read, all were the queue's `40001` for an overloaded row.
+
+An order holds its row through every later call and a commit in three or four stores. Two replicated writes of 2 ms would allow about 800 a second, or 0.45-0.55; that is an estimate.
+On four busy cores an order of the triggers took 25 ms of CPU, 8.7 of them in the store that ran its five copies. `straight_triggers` came later, and spares three of those. Neither shortcut has been timed by itself.
+
+Next to try: let calls be deferred (7 below), keep a copy as a function so that its plans are cached, and send a function's arguments and result without statements of their own.
+
+## Wrong guesses
+
+- That a statement's keys are checked before its triggers. They are triggers too, in name order and row by row, so a trigger can mend a violation first. One that might is refused.
+- That `FOUND` is set only by a statement that succeeds: [it is not](bugs/handler-misses-found-after-too-many-rows.md).
+
 ## What is left
 
 In the order in which real schemas seem to need it:
@@ -60,3 +83,4 @@ In the order in which real schemas seem to need it:
 6. **A transaction that has run DDL.** Its new triggers have no stand-ins until it commits.
 7. **Batches.** A call is never deferred, since a deferred statement keeps a place in the client's output. So these checkouts hold their hot rows.
 8. A router makes stand-ins when it first needs them. That waits up to 2 s behind `CREATE INDEX CONCURRENTLY`, and then gives `40001`. The mover could make them earlier.
+9. The generated code meets flips, but no faults and no second client. EverShop's triggers have been read, and its checkout has not been run.
