@@ -26,6 +26,7 @@ BEGIN
     given := set_config('cleave.handing', cleave.time_signature('handing ' || pg_backend_pid()), true);
 END $$;
 
+-- Tells a connection only about itself, as cleave.is_broadcast does. A stand-in has no token, and must not have more than its caller's rights.
 CREATE FUNCTION cleave.is_handing() RETURNS boolean LANGUAGE plpgsql STABLE SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
 BEGIN
     RETURN (current_setting('cleave.handing', true) = cleave.time_signature('handing ' || pg_backend_pid())) IS TRUE;
