@@ -65,6 +65,8 @@ type Participant struct {
 	// Follows, if set, is called after the decision. It returns transactions whose participants in the store must show first.
 	Follows func() []ID
 	Rank    *Rank // if it must show in the order of a hot row's queue
+	// Published is for a batch's share that a feed reads. Anyone else who finishes it keeps the order of the decisions, as for a Rank.
+	Published bool
 }
 
 // Committer drives a router's commits.
@@ -74,6 +76,7 @@ type Committer struct {
 	token  func() string
 	origin Origin
 	serial atomic.Int64
+	ranks  atomic.Int64
 	doubts store.ByStore[inquiries]
 }
 
@@ -84,6 +87,7 @@ func NewCommitter(stores *store.Set, token func() string) *Committer {
 	}
 	c.doubts.Init = func(_ *store.Store, q *inquiries) { q.Width = 2 }
 	c.serial.Store(firstSerial + rand.Int64N(1<<61)) //nolint:gosec // serials are not secret
+	c.ranks.Store(NewRanks())
 	return c
 }
 
@@ -172,6 +176,8 @@ func (c *Committer) begin(ctx context.Context, participants []Participant, decid
 	t.id = ID{Decider: decider.Name, DecisionEpoch: g.State.DecisionEpoch, Serial: c.serial.Add(1)}
 	if i := slices.IndexFunc(participants, func(p Participant) bool { return p.Rank != nil }); i >= 0 {
 		t.id.Serial = participants[i].Rank.Serial
+	} else if slices.ContainsFunc(participants, func(p Participant) bool { return p.Published }) {
+		t.id.Serial = c.ranks.Add(1)
 	}
 	names := make([]string, 0, len(participants))
 	var marking errgroup.Group

@@ -17,6 +17,10 @@ import (
 // maxSharedRows bounds the rows of such an insert, and so the texts that a connection prepares for a table.
 const maxSharedRows = 8
 
+func (sh *share) isPublished() bool {
+	return slices.ContainsFunc(sh.targets, func(t shape.Target) bool { return t.Published })
+}
+
 // updatesPublished says whether the inserts into published tables must wait for the batch's turn, to go between its updates.
 func (sh *share) updatesPublished() bool {
 	return slices.ContainsFunc(sh.folds, func(f *fold) bool { return f.specs[0].Published })

@@ -201,6 +201,11 @@ func (r *run) attempt() error {
 			return err
 		}
 		r.ids = r.drawHidden()
+		for _, sh := range r.shares { // a feed must first get all who had the rows while it waited for them
+			if sh.isPublished() {
+				barriers = append(barriers, r.others.Start(sh.at, []string{store.AllTables}).Wait)
+			}
+		}
 	}
 	if err := r.ids(); err != nil {
 		return err
@@ -381,7 +386,7 @@ func (r *run) prepareAndDecide(barriers []func(context.Context) error) error {
 		}
 		if sh != r.decider {
 			follows := func() []xact.ID { return append(r.followGuests(place, sh.at), r.order.follows(place, sh.at)...) }
-			participants = append(participants, xact.Participant{Store: sh.at, Conn: sh, Wrote: sh.wrote, Release: sh.release, Follows: follows})
+			participants = append(participants, xact.Participant{Store: sh.at, Conn: sh, Wrote: sh.wrote, Release: sh.release, Follows: follows, Published: sh.isPublished()})
 			place.prepared = append(place.prepared, sh.at)
 		}
 	}
