@@ -64,7 +64,7 @@ func (s *renewer) extend(ctx context.Context, last *Grant) *Grant {
 		outcome <- err
 	}()
 	patience := extendPatience
-	if s.peers > fewRouters { // their own writes would make the next extension later still
+	if s.peers > FewRouters { // their own writes would make the next extension later still
 		patience *= 2
 	}
 	kicked := s.awaitCause(asking, s.conn, next.sent.Add(patience))

@@ -71,7 +71,7 @@ func (s *Store) amongOthers(pause time.Duration) time.Duration {
 
 // searchAfter is later among many routers, whose logins to the standbys would bury a store that is only slow. It still precedes any election.
 func (s *Store) searchAfter() time.Duration {
-	if s.peers > fewRouters {
+	if s.peers > FewRouters {
 		return 2 * timing.SearchAfter
 	}
 	return timing.SearchAfter
@@ -182,7 +182,7 @@ func (s *Store) renewOn(ctx context.Context, search *search) error {
 		resting := s.mayRest(next)
 		if !resting {
 			due := next.sent.Add(pause)
-			if s.peers > fewRouters { // all its stores' extensions share a packet
+			if s.peers > FewRouters { // all its stores' extensions share a packet
 				due = sleep.LastBeatBy(due, timing.RenewEvery)
 			}
 			own.routine = !s.awaitCause(ctx, conn, due)

@@ -18,8 +18,10 @@ import (
 // long that all routers together make few at a time. A slow store's logins are slow, and the rests grow with them. No rest is
 // endless, so transactions that wait for each other's connections get through. See journal/logins.md.
 
+// FewRouters may all log in, and ping, at once.
+const FewRouters = 8
+
 const (
-	fewRouters   = 8                      // may all log in at once
 	patienceEach = 600 * time.Microsecond // for each further router
 	longestRest  = time.Second
 	urgentRest   = 200 * time.Millisecond // all that have a connection may be waiting for such work
@@ -36,13 +38,13 @@ type LoginPace struct {
 
 // Allows says whether a login may begin now, for work that has waited since then. Urgent work may be holding up others.
 func (p *LoginPace) Allows(since time.Time, urgent bool) bool {
-	if p.Routers <= fewRouters {
+	if p.Routers <= FewRouters {
 		return true
 	}
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	waited := time.Since(since)
-	return p.underWay == 0 && (urgent && waited >= urgentRest || time.Now().After(p.rested) && waited >= time.Duration(p.Routers-fewRouters)*patienceEach)
+	return p.underWay == 0 && (urgent && waited >= urgentRest || time.Now().After(p.rested) && waited >= time.Duration(p.Routers-FewRouters)*patienceEach)
 }
 
 // Begin counts a login in, until end is called. No rest follows one that fails, as it does in a failover.
@@ -55,7 +57,7 @@ func (p *LoginPace) Begin() (end func(ok bool)) {
 		p.mu.Lock()
 		defer p.mu.Unlock()
 		if p.underWay--; ok {
-			p.rested = time.Now().Add(min(time.Since(began)*time.Duration(p.Routers-fewRouters)/fewRouters, longestRest))
+			p.rested = time.Now().Add(min(time.Since(began)*time.Duration(p.Routers-FewRouters)/FewRouters, longestRest))
 		}
 	}
 }

@@ -38,7 +38,7 @@ func (s *Store) newPrimary(ctx context.Context, node *pgxpool.Config, started ti
 	poolConfig := node.Copy()
 	poolConfig.ConnConfig = p.ConnConfig()
 	poolConfig.AfterConnect = p.confirm
-	if s.peers > fewRouters {
+	if s.peers > FewRouters {
 		poolConfig.ConnConfig.Tracer = &ownLogins{pace: LoginPace{Routers: s.peers}, freed: make(chan struct{}, 1)}
 	}
 	pool, err := pgxpool.NewWithConfig(p.ctx, poolConfig)

@@ -80,7 +80,7 @@ func (p *Primary) AwaitRouters(ctx context.Context, ready func(RouterLease) bool
 				}
 			}
 		}
-		first := 500 * time.Microsecond * time.Duration(max(p.Store.peers/fewRouters, 1)) // each of them may be making the same mark
+		first := 500 * time.Microsecond * time.Duration(max(p.Store.peers/FewRouters, 1)) // each of them may be making the same mark
 		time.Sleep(min(first+time.Since(start)/20, 20*time.Millisecond))
 	}
 }

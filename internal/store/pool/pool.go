@@ -313,7 +313,7 @@ func (c *Conn) Release() {
 	if slot == nil && !c.unpinned || c.Lost() != nil || c.TxStatus != 'I' || c.MayBeCancelled() {
 		c.Close()
 	} else {
-		if c.unpinned = false; c.Queued != c.queuedWhenLent {
+		if c.unpinned = false; c.home.pace.Routers > store.FewRouters && c.Queued != c.queuedWhenLent {
 			c.Primary.NoteAnswer()
 		}
 		c.keepAwake()
