@@ -16,7 +16,7 @@ and each router is one reader. `models/moment.pml` shows why a reader may join o
 | The exporter, for a few seconds | Not built. One slow statement would fail the next. |
 | **After 100 ms the router imports the rest, on connections that wait for the session** | A long transaction then holds what it did before. Until then the exporter's loss gives `40001`. |
 
-A transaction that has locked a table takes its own cut, as before. So does one that has sent a savepoint to the store whose time it has.
+A transaction that has locked a table takes its own cut, as before. One that has only sent savepoints [leaves them for the import](bugs/savepoint-before-a-slow-cut.md).
 
 Reading found a race in the old code too, though no test has shown it there. A first query was routed before its cut, so after a flip in between it read the old owner beside the others' later snapshots. It is now routed again.
 

@@ -47,14 +47,15 @@ func (b borrower) mayJoin(at *store.Store, claim pool.Claim) error {
 
 func (b borrower) Pinned(at *store.Store) bool { return b.s.Pinned[at] != nil }
 
-func (b borrower) CatchUp(p *txn.Participant) {
-	var missed []wire.Query
-	for _, l := range b.s.Tx.Log {
+func (b borrower) CatchUp(p *txn.Participant) { b.s.Tx.QueueOwed(p, queriesOf(b.s.Tx.Log)) }
+
+func queriesOf(log []state.Logged) (queries []wire.Query) {
+	for _, l := range log {
 		if l.Query.SQL != "" {
-			missed = append(missed, l.Query)
+			queries = append(queries, l.Query)
 		}
 	}
-	b.s.Tx.QueueOwed(p, missed)
+	return queries
 }
 
 func (b borrower) KeepsLocks(p *txn.Participant) bool { return b.s.PinUnforeseenLocks(p) }
@@ -74,10 +75,16 @@ func (b borrower) Importer() (txn.Importer, bool) {
 			modes++
 		}
 	}
-	return txn.Importer{
+	importer := txn.Importer{
 		Login: s.Login, Settings: s.Settings, SetsMode: modes > 0, Timekeeper: s.Clock.Timekeeper(),
-		KeepAwake: s.Env.Timeouts.IdleInTransaction > 0,
-	}, !s.Off.Has(shortcut.SharedCuts)
+		Timed: s.Tx.Timed || s.Env.Timeouts.Transaction > 0,
+	}
+	if open := s.Tx.Savepoints(); open != nil {
+		log := s.Tx.Log[open[0]:]
+		importer.Undo, importer.Redo = []wire.Query{log[0].Command("ROLLBACK TO"), log[0].Command("RELEASE")}, queriesOf(log)
+		importer.Undo[1].Shielded = true
+	}
+	return importer, !s.Off.Has(shortcut.SharedCuts)
 }
 
 func (b borrower) Adopted(by txn.Importer, conn *pool.Conn) bool {

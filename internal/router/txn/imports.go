@@ -29,6 +29,10 @@ var (
 	errNotShared = errors.New("the transaction shares no cut")
 
 	setRepeatableRead = wire.Query{SQL: "SET TRANSACTION ISOLATION LEVEL REPEATABLE READ"}
+
+	// A connection that waits for its session does not hear of a timeout that is lifted, so it runs no timer. A rollback restores only the setting.
+	stopTimer    = []wire.Query{{SQL: "SAVEPOINT cleave_timer"}, {SQL: "SET LOCAL transaction_timeout = 0"}, {SQL: "ROLLBACK TO cleave_timer"}, {SQL: "RELEASE cleave_timer"}}
+	restartTimer = wire.Query{SQL: "SELECT pg_catalog.set_config('transaction_timeout', pg_catalog.current_setting('transaction_timeout'), true)"}
 )
 
 // Importer is a session as it was at its transaction's snapshot.
@@ -37,7 +41,8 @@ type Importer struct {
 	Settings   *pool.Settings
 	SetsMode   bool         // its isolation level may come from a statement that is replayed after the import
 	Timekeeper *Participant // whose BEGIN gives the transaction its time, if any
-	KeepAwake  bool         // it has a timeout that would end a connection which waits for it
+	Timed      bool         // it has a transaction_timeout, or had one at BEGIN
+	Undo, Redo []wire.Query // they leave its open savepoints, and make those again with all that has been set under them
 }
 
 // imports is a transaction's share of a cut.
@@ -70,17 +75,14 @@ func (tx *Tx) SharesCut() bool { return tx.imports != nil }
 // shareCut returns errNotShared if the transaction must take a cut of its own. One that holds locks does, since commits may wait for those.
 func (tx *Tx) shareCut(owners []*store.Store) error {
 	importer, may := tx.session.Importer()
-	nested := func(p *Participant) bool { return p.begun && p.nested } // it can import only by beginning again
-	holds := func(p *Participant) bool {
-		return p.begun && (p.Writer || p.Locker || p.queried) || nested(p) && (p == importer.Timekeeper || tx.session.Pinned(p.Store))
-	}
+	holds := func(p *Participant) bool { return p.begun && (p.Writer || p.Locker || p.queried) }
 	up := slices.DeleteFunc(slices.Clone(owners), tx.misses)
 	if !may || len(up) < 2 || tx.ResetAll || tx.ChangedSchema || slices.ContainsFunc(tx.participants, holds) {
 		return errNotShared
 	}
 	for _, p := range tx.participants {
-		if nested(p) {
-			tx.Drop(p)
+		if err := tx.leaveSavepoints(p, &importer); err != nil {
+			return err
 		}
 	}
 	moment, err := tx.awaitMomentOf(up)
@@ -105,6 +107,25 @@ func (tx *Tx) shareCut(owners []*store.Store) error {
 		p.conn.Close()
 	}
 	return err
+}
+
+// leaveSavepoints readies a participant that holds nothing, since no snapshot can be imported under one. It makes them again after its import.
+func (tx *Tx) leaveSavepoints(p *Participant, importer *Importer) error {
+	if !p.begun || !p.nested {
+		return nil
+	}
+	if p != importer.Timekeeper && !tx.session.Pinned(p.Store) {
+		tx.Drop(p)
+		return nil
+	}
+	tx.QueueOwed(p, append(p.owed, importer.Undo...))
+	if err := tx.Send(p, nil); err != nil {
+		p.conn.Close() // it no longer matches the log
+		return err
+	}
+	p.ForgetGuards()
+	p.owed, p.nested = slices.Clone(importer.Redo), false
+	return nil
 }
 
 func (tx *Tx) awaitMomentOf(stores []*store.Store) (*cut.Moment, error) {
@@ -262,6 +283,9 @@ func (tx *Tx) importAhead(ctx context.Context, im *imports, at *store.Store, ahe
 		return
 	}
 	queries := im.queries(conn)
+	if queries != nil && im.Timed {
+		queries = append(queries, stopTimer...)
+	}
 	if err = cmp.Or(ctx.Err(), conn.UseUnder(im.schema, im.Settings)); err == nil && queries != nil {
 		_, err = conn.Exec(tx.cluster.life, append([]wire.Query{{SQL: im.begin}}, queries...)...)
 	}
@@ -271,9 +295,8 @@ func (tx *Tx) importAhead(ctx context.Context, im *imports, at *store.Store, ahe
 		go tx.rollBackAside(conn)
 		return
 	}
-	if ahead.conn = conn; im.KeepAwake {
-		conn.Nudge()
-	}
+	ahead.conn = conn
+	conn.Nudge() // its session's idle timeout may have been lifted since BEGIN
 	im.noteDone(at)
 	tx.mu.Lock()
 	defer tx.mu.Unlock()
@@ -302,7 +325,9 @@ func (tx *Tx) adopt(p *Participant) error {
 		return errSnapshotGone(p.Store)
 	}
 	tx.Reserve(p, ahead.conn, ahead.began)
-	p.imported = true
+	if p.imported = true; im.Timed {
+		p.Owe(restartTimer)
+	}
 	im.mu.Lock()
 	defer im.mu.Unlock()
 	delete(im.ahead, p.Store)
