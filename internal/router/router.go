@@ -8,7 +8,33 @@
 //	ddl, deferral                     schema changes; hot rows
 //	settings, clock, sequences, keys  one time, currval and so on, where a pooled connection would give its own
 //	state                             what all of those see of a session
+//	contention                        counting the updates of each row
 //	strategy, txn, view, reply        the pure choices; the stores' side of a transaction; the owners; the unsent output
+//
+// Each declares a small interface for a call upwards, and newSession in front/session.go shows who is given whom.
+//
+// # A statement's way
+//
+// A statement is decoded in front/extended.go or front/session.go, and given a program: a list of stages. One loop, in
+// exec/program.go, enters them in order and leaves them in reverse. To run a statement again, return an AgainError.
+//
+// The general program (front/program.go) is always right. In exec/run.go, Try finds its stores, RunAt asks strategy how
+// to pass the barrier, and conclude undoes what a flip or a migration has overtaken.
+//
+// The plain program (front/plain.go) is for a whole transaction that reads or updates one row by key. It calls no
+// mechanism, and a test limits how many functions it enters.
+//
+// A batched checkout leaves the general program at TryDefer in deferral/defer.go, and hot/shape writes its rehearsals.
+// At COMMIT, deferral/deferred.go sends the writes to a coordinator, where hot/queue orders them and hot/batch/run.go
+// commits them.
+//
+// # Changing it
+//
+//   - A new flag of analyze.Plan needs a trait in traits.go. A statement with that trait takes no shortcut until
+//     strategy/allow.go lists it.
+//   - A plan or a session that uses a new field has the general program, until strategy/plain.go or state/plain.go lists that.
+//   - A new rewrite or refusal goes in steps in front/plan.go.
+//   - front/testdata/plans records the plans, and testdata/traffic what the stores are sent. go test -rewrite renews both.
 package router
 
 import (

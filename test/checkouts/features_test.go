@@ -1,5 +1,10 @@
 // Package checkouts_test generates the many ways in which applications write a checkout. Under contention each must get
 // the answers of one PostgreSQL, and one that does not depend on the hot row must never hold it while its client thinks.
+//
+// -sweep tries each feature by itself, and -with kind=blind,trigger=touch -exactly runs one checkout. -run Schemas instead
+// mixes the schemas of testdata/quirks.txt, and has one client use each, batched and not. It also scatters them over three
+// stores, and reads them through joins and standbys, beside writers and DDL. Add a quirk there before you let anything
+// more be deferred.
 package checkouts_test
 
 import (

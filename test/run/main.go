@@ -3,6 +3,10 @@
 //	scripts/with-postgres go run ./test/run [FLAGS] [PATTERN]
 //
 // A test's name is its package's folder, a colon and what `go test -run` calls it. PATTERN is a regular expression for names.
+//
+// The longest start first, by times.txt, and their new times go to .run/times.txt. Those that judge no time share the cores,
+// and keep their data in memory. Output goes to .run/logs, where a failure's log is kept under a name of its own. The summary
+// says how long the machine was short of processors and of disk meanwhile.
 package main
 
 import (

@@ -1,5 +1,8 @@
 // Package wire speaks the PostgreSQL protocol on the paths where every allocation counts. It alone builds pipelines to the stores
-// (pipeline.go, handler.go), and shares them between sessions (shared.go).
+// (pipeline.go, handler.go), and shares them between sessions (shared.go). The linter keeps other packages from building one.
+//
+// A queued query carries its result's Handler, so it can go in anyone's round trip. In a list for Exec, q.To(handler) does
+// that. Sessions share a pipeline as members of a Shared, and a Lane decides when that is sent.
 package wire
 
 import (
