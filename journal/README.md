@@ -144,6 +144,7 @@ One entry for each design decision: the problem, the options with their numbers,
 | [unlogged](unlogged.md) | How do unlogged tables outlive their primary's restart? |
 | [stall](stall.md) | Which steps add up to a stall? |
 | [audit](audit.md) | Did the promises hold in an outside audit of 0.2.0? |
+| [excused-differences](excused-differences.md) | Which differences does the manual still excuse? |
 | [unexplained](unexplained.md) | What failed once with no known cause, and what has not been tried? |
 | [machines](machines.md) | What broke first on separate machines? |
 | [contradictions](contradictions.md) | Where did the documents disagree, and which was right? |
