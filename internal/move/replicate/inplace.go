@@ -1,6 +1,7 @@
 package replicate
 
 import (
+	"crypto/sha256"
 	"fmt"
 	"log/slog"
 	"slices"
@@ -18,7 +19,8 @@ import (
 // identity. The batch is then repeated the other way, which starts from any mix of old and new rows.
 
 const (
-	inPlaceKeys = 100 // that pay for the temporary table
+	inPlaceKeys   = 100       // that pay for the temporary table
+	mostCameBytes = 512 << 10 // of its deleted rows, which no VACUUM removes
 
 	// How long a table goes the other way.
 	afterInserts = 10 * time.Second // which COPY does better
@@ -78,9 +80,9 @@ func (b *batch) update(p piece) {
 }
 
 // update takes a COPY of the source's rows for some keys. They pass through a table that lasts with the connection. It has none of the
-// application's types, since DDL on those would reach it.
+// application's types, since DDL on those would reach it. Tables with the same columns share one. It is emptied by hand, because
+// ON COMMIT would lock and truncate all of the connection's at each commit.
 func (t *table) update(keys []string) string {
-	came := fmt.Sprintf(`pg_temp.cleave_came_%d_%d_%d`, t.target.OID, t.source.Version, t.target.Version)
 	own := func(c column) bool { return strings.Contains(c.Type, ".") }
 	declared := list(t.stored(), ", ", func(_ int, c column) string {
 		if own(c) {
@@ -88,6 +90,7 @@ func (t *table) update(keys []string) string {
 		}
 		return c.Name + ` ` + c.Type
 	})
+	came := fmt.Sprintf(`pg_temp.cleave_came_%.16x`, sha256.Sum256([]byte(declared)))
 	value := func(_ int, c column) string {
 		if own(c) {
 			return c.read("c." + c.Name)
@@ -103,8 +106,9 @@ func (t *table) update(keys []string) string {
 	return fmt.Sprintf(`SELECT cleave.temporary_ddl(%[2]s) WHERE to_regclass('%[1]s') IS NULL; COPY %[1]s FROM STDIN %[3]s; %[4]s
 		SET LOCAL enable_hashjoin = off; SET LOCAL enable_mergejoin = off;
 		WITH kept AS (UPDATE ONLY %[5]s t SET (%[6]s) = ROW(%[7]s) FROM %[1]s c WHERE %[8]s RETURNING c.ctid)
-		INSERT INTO %[5]s (%[9]s) OVERRIDING SYSTEM VALUE SELECT %[10]s FROM %[1]s c WHERE c.ctid NOT IN (TABLE kept); `,
-		came, literal.Text(fmt.Sprintf(`CREATE TABLE %s (%s) ON COMMIT DELETE ROWS`, came, declared)), t.copyFormat(),
+		INSERT INTO %[5]s (%[9]s) OVERRIDING SYSTEM VALUE SELECT %[10]s FROM %[1]s c WHERE c.ctid NOT IN (TABLE kept);
+		SELECT cleave.temporary_ddl('TRUNCATE %[1]s') WHERE pg_table_size('%[1]s') > %[11]d; DELETE FROM %[1]s; `,
+		came, literal.Text(fmt.Sprintf(`CREATE TABLE %s (%s)`, came, declared)), t.copyFormat(),
 		t.delete(t.keyIn(fmt.Sprintf(`(SELECT unnest(%s::text[]) COLLATE "C" AS key EXCEPT SELECT %s FROM %s t)`, arrayLiteral(keys), t.source.KeyText, came))),
-		t.Name, names(t.values()), list(t.values(), ", ", value), match, names(t.stored()), list(t.stored(), ", ", value))
+		t.Name, names(t.values()), list(t.values(), ", ", value), match, names(t.stored()), list(t.stored(), ", ", value), mostCameBytes)
 }
