@@ -300,12 +300,21 @@ func analyze(table string) string {
 	return fmt.Sprintf(`SELECT cleave.maintain(%s::regclass, %s); `, literal.Text(table), literal.Text(`ANALYZE `+table))
 }
 
+// markIndexed spares the builds a LIKE that would have to cancel them for that.
+func (s *session) markIndexed(t *table) error {
+	return s.write(fmt.Sprintf(`SET LOCAL deadlock_timeout = '20ms'; SET LOCAL lock_timeout = '100ms';
+		SELECT cleave.keep_grants_out(), cleave.mark_indexed(oid) FROM pg_class WHERE oid = %d AND NOT relhasindex AND EXISTS (SELECT FROM cleave.suspended_indexes(oid)); `, t.target.OID))
+}
+
 // finishTable builds the indexes and statistics, and hands the table to the relay.
 func (s *session) finishTable(t *table, l *load) error {
 	defer s.meter.indexing()()
 	rows, _ := s.to.pool.Query(s.ctx, `SELECT i::text FROM cleave.suspended_indexes($1) i`, l.Relation)
 	indexes, err := pgx.CollectRows(rows, pgx.RowTo[string])
 	if err != nil {
+		return err
+	}
+	if err := s.markIndexed(t); err != nil {
 		return err
 	}
 	var builds errgroup.Group

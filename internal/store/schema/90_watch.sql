@@ -54,6 +54,8 @@ BEGIN
     CREATE EVENT TRIGGER cleave_like ON ddl_command_end WHEN TAG IN ('CREATE TABLE', 'CREATE FOREIGN TABLE', 'CREATE SCHEMA')
     EXECUTE FUNCTION cleave.unseal_copy();
     ALTER EVENT TRIGGER cleave_like ENABLE ALWAYS;
+    CREATE EVENT TRIGGER cleave_like_start ON ddl_command_start WHEN TAG IN ('CREATE TABLE', 'CREATE SCHEMA') EXECUTE FUNCTION cleave.before_like();
+    ALTER EVENT TRIGGER cleave_like_start ENABLE ALWAYS;
     CREATE EVENT TRIGGER cleave_function ON ddl_command_start
     WHEN TAG IN ('CREATE FUNCTION', 'ALTER FUNCTION', 'ALTER ROUTINE', 'DROP FUNCTION', 'DROP ROUTINE', 'GRANT', 'REVOKE')
     EXECUTE FUNCTION cleave.await_turn_for_function();

@@ -28,6 +28,35 @@ CREATE FUNCTION cleave.suspended_indexes(rel oid) RETURNS SETOF regclass LANGUAG
     WHERE indrelid = rel AND NOT indisready AND indislive
 $$;
 
+-- VACUUM takes a table whose indexes are all suspended for one that has none, and LIKE would then copy none. This undoes that, and keeps
+-- VACUUM off the table. A build does so already, and is left to run.
+CREATE FUNCTION cleave.mark_indexed(rel oid) RETURNS void LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
+BEGIN
+    IF NOT EXISTS (SELECT FROM pg_class WHERE oid = rel AND relhasindex AND (
+        EXISTS (SELECT FROM pg_index WHERE indrelid = rel AND indisready AND indislive)
+        OR EXISTS (SELECT FROM pg_locks JOIN pg_database d ON d.oid = database
+            WHERE datname = current_database() AND relation = rel AND mode = 'ShareLock' AND granted)))
+    THEN
+        PERFORM cleave.lock_definition(rel);
+        UPDATE pg_class SET relhasindex = true WHERE oid = rel AND NOT relhasindex;
+    END IF;
+END $$;
+
+-- PostgreSQL does not show the command yet, so this goes by its text.
+CREATE FUNCTION cleave.before_like() RETURNS event_trigger LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
+DECLARE
+    words text;
+BEGIN
+    IF EXISTS (SELECT FROM cleave.suspended) AND NOT cleave.is_hushed() THEN
+        GET DIAGNOSTICS words = PG_CONTEXT;
+        words := lower(concat(current_query(), ' ', words) COLLATE "C");
+        PERFORM cleave.mark_indexed(oid) FROM (
+            SELECT oid FROM pg_class WHERE oid IN (SELECT indrelid FROM cleave.suspended) AND relkind IN ('r', 'm')
+                AND words ~ '\mincluding\M' AND (words ~ 'u&"' OR strpos(words, lower(replace(relname, '"', '""') COLLATE "C")) > 0)
+            ORDER BY oid) named;
+    END IF;
+END $$;
+
 CREATE FUNCTION cleave.require_indexed(rel oid) RETURNS void LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
 BEGIN
     IF EXISTS (SELECT FROM cleave.suspended_indexes(rel)) THEN
@@ -57,4 +86,4 @@ CREATE FUNCTION cleave.shelve_index(index regclass) RETURNS void LANGUAGE sql SE
     UPDATE pg_index SET indisready = false, indisvalid = indisvalid AND indisunique WHERE indexrelid = index
 $$;
 
-REVOKE ALL ON FUNCTION cleave.shelve_index, cleave.rebuild_index, cleave.invalidate_index FROM PUBLIC;
+REVOKE ALL ON FUNCTION cleave.mark_indexed, cleave.before_like, cleave.shelve_index, cleave.rebuild_index, cleave.invalidate_index FROM PUBLIC;
