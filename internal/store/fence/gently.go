@@ -19,6 +19,7 @@ const (
 	longestLockTimeout = time.Second
 	longestPause       = time.Second
 	stepLength         = 25 * time.Millisecond // after which Each commits, to let DDL have its turn
+	mostStalls         = 10
 )
 
 // gentleSQL begins a step. Steps take turns first, so that DDL never queues behind more than one. The early check for deadlocks
@@ -49,7 +50,16 @@ type blocker struct {
 // Gently runs a step that changes definitions, while no other step and no router's DDL is open in the store. It gives way when it
 // cannot have its locks soon, and tries again until it can.
 func Gently(ctx context.Context, db *pgxpool.Pool, what string, ddl func(pgx.Tx) error) error {
-	return gentlyOn(ctx, db, db, what, ddl)
+	return despiteStalls(func() error { return gentlyOn(ctx, db, db, what, ddl) })
+}
+
+// despiteStalls starts again if the store has rolled a step back because this process, or its backend, was held up in it.
+func despiteStalls(steps func() error) error {
+	for stalls := 0; ; stalls++ {
+		if err := steps(); sqlstate.Of(err) != sqlstate.IdleTransactionTimeout || stalls == mostStalls {
+			return err
+		}
+	}
 }
 
 // gentlyOn is Gently on a connection of the pool, or on any.
@@ -88,15 +98,23 @@ func Each[T any](ctx context.Context, db *pgxpool.Pool, what string, items []T, 
 	if len(items) == 0 {
 		return nil
 	}
+	return despiteStalls(func() (err error) {
+		items, err = eachOnOne(ctx, db, what, items, ddl)
+		return err
+	})
+}
+
+// eachOnOne is Each for as long as one connection lasts. It returns the items that are left.
+func eachOnOne[T any](ctx context.Context, db *pgxpool.Pool, what string, items []T, ddl func(pgx.Tx, T) error) ([]T, error) {
 	// Each change of the replica role drops a connection's plans, which cost more than the work. So one connection keeps the role.
 	lent, err := db.Acquire(ctx)
 	if err != nil {
-		return err
+		return items, err
 	}
 	conn := lent.Hijack()
 	defer func() { _ = conn.Close(ctx) }()
 	if _, err := conn.Exec(ctx, `SET session_replication_role = replica`); err != nil {
-		return err
+		return items, err
 	}
 	for len(items) > 0 {
 		done, most := 0, len(items)
@@ -111,11 +129,11 @@ func Each[T any](ctx context.Context, db *pgxpool.Pool, what string, items []T, 
 			return nil
 		})
 		if err != nil {
-			return err
+			return items, err
 		}
 		items = items[done:]
 	}
-	return nil
+	return nil, nil
 }
 
 func attemptDDL(ctx context.Context, db *pgxpool.Pool, conn DB, timeout time.Duration, ddl func(pgx.Tx) error) (blocker, error) {

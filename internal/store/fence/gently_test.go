@@ -2,6 +2,7 @@ package fence_test
 
 import (
 	"context"
+	"fmt"
 	"strings"
 	"sync"
 	"testing"
@@ -59,4 +60,23 @@ func TestGentlyGetsTheLockOfATableThatIsNeverIdle(t *testing.T) {
 	var timeouts []string
 	require.NoError(t, lockCustomers(ctx, source, &timeouts))
 	require.NotEqual(t, "100ms", timeouts[len(timeouts)-1])
+}
+
+func TestAStepIsRunAgainAfterItsProcessHasStalled(t *testing.T) {
+	source, _ := pair(t)
+	stalled := map[int]bool{}
+	insert := func(tx pgx.Tx, id int) error {
+		_, err := tx.Exec(t.Context(), `INSERT INTO steps VALUES ($1)`, id)
+		if err == nil && id%2 == 0 && !stalled[id] {
+			stalled[id] = true
+			require.Eventually(t, func() bool {
+				return number(t, source.db, fmt.Sprint(`SELECT count(*) FROM pg_stat_activity WHERE pid = `, tx.Conn().PgConn().PID())) == 0
+			}, time.Minute, 20*time.Millisecond)
+		}
+		return err
+	}
+	exec(t, source.db, `CREATE TABLE steps (id int PRIMARY KEY)`)
+	require.NoError(t, fence.Gently(t.Context(), source.db, "insert", func(tx pgx.Tx) error { return insert(tx, 0) }))
+	require.NoError(t, fence.Each(t.Context(), source.db, "insert", []int{1, 2, 3}, insert))
+	require.EqualValues(t, 4, number(t, source.db, `SELECT count(*) FROM steps`))
 }
