@@ -69,7 +69,7 @@ the chunks that the cores had room for, over those that ran. That is a fit to th
 
 The relay deleted each changed row and inserted it again, at an entry in every index. It now copies a large piece into a temporary table, and updates from that.
 Listing what makes an update unsafe would have needed every unique and exclusion index, identity columns and publications. But each of those makes the statement fail, and never gives other rows.
-So it tries, and a table for which that fails goes the old way. A table with mostly new rows does too. Arrays as parameters would need no table, but a piece of wide rows would have to fit in the mover's memory.
+So it tries, and a table for which that fails goes the old way. A table with mostly new rows does too. [Tables of one shape share the temporary one](bugs/relay-slows-with-each-table-that-it-updates.md). Arrays as parameters would need no table, but a piece of wide rows would have to fit in the mover's memory.
 
 `BenchmarkFollowing -orders`, 300,000 rows, in µs of CPU a write. The builds ran side by side on four busy cores, once each, and agreed within 1% before the move:
 
