@@ -20,7 +20,7 @@ func TestUpdatesInPlaceLeaveFewAndSmallTemporaryTables(t *testing.T) {
 		m.drain()
 	}
 	const came = `FROM pg_class WHERE relname ^@ 'cleave_came' AND relkind = 'r'`
-	require.EqualValues(t, 1, m.number(m.follower.app, `SELECT coalesce(max(n), 0) FROM (SELECT count(*) AS n `+came+` GROUP BY relnamespace) c`))
+	require.InDelta(t, 1, m.number(m.follower.app, `SELECT coalesce(max(n), 0) FROM (SELECT count(*) AS n `+came+` GROUP BY relnamespace) c`), 0)
 	require.LessOrEqual(t, m.number(m.follower.app, `SELECT max(pg_relation_size(oid)) `+came), float64(mostCameBytes))
 	m.requireSame()
 }
