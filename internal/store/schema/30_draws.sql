@@ -31,13 +31,26 @@ EXCEPTION WHEN internal_error OR wrong_object_type OR lock_not_available OR insu
     RETURN false;
 END $$;
 
+-- A setval is noted before its value is computed, which can take long. A ceiling from that time would outlast it.
+CREATE FUNCTION cleave.setval_lock(seq regclass) RETURNS bigint LANGUAGE sql IMMUTABLE RETURN hashtextextended('cleave setval', seq::oid::bigint);
+
+-- Says whether an open transaction has begun a setval.
+CREATE FUNCTION cleave.is_being_set(seq regclass, OUT being_set boolean) LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
+BEGIN
+    being_set := NOT pg_try_advisory_xact_lock(cleave.setval_lock(seq));
+    RAISE raise_exception; -- which frees the lock
+EXCEPTION WHEN raise_exception THEN
+    NULL;
+END $$;
+
 -- The ceiling of a sequence's last log record, or null if that cannot be read at once, or if the store cannot guard setval.
 CREATE FUNCTION cleave.logged_ceiling(seq pg_sequence, OUT ceiling bigint[]) LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp SET lock_timeout = 1 AS $$
 DECLARE
     setval bigint := coalesce(pg_sequence_last_value('cleave.last_setval'), 0);
     logged bigint[];
 BEGIN
-    IF seq.seqrelid IS NOT NULL AND to_regproc('pg_catalog.cleave_sequence') IS NOT NULL THEN
+    IF seq.seqrelid IS NOT NULL AND to_regproc('pg_catalog.cleave_sequence') IS NOT NULL AND NOT cleave.is_being_set(seq.seqrelid) THEN
+        PERFORM pg_sequence_last_value(seq.seqrelid); -- for its lock, or a bound of this file could replace one of the next
         EXECUTE format('SELECT ARRAY[last_value, least(greatest(last_value + log_cnt::numeric * $1, $2), $3)] FROM %s WHERE is_called', seq.seqrelid::regclass)
         INTO logged USING seq.seqincrement, seq.seqmin, seq.seqmax;
         ceiling := CASE WHEN logged IS NOT NULL THEN ARRAY[pg_relation_filenode(seq.seqrelid)::bigint, setval] || logged || 0::bigint END;
@@ -103,4 +116,4 @@ BEGIN
     END LOOP;
 END $$;
 
-REVOKE ALL ON FUNCTION cleave.may_subscribe, cleave.logged_ceiling, cleave.keep_draws, cleave.raise_sequences FROM PUBLIC;
+REVOKE ALL ON FUNCTION cleave.may_subscribe, cleave.setval_lock, cleave.is_being_set, cleave.logged_ceiling, cleave.keep_draws, cleave.raise_sequences FROM PUBLIC;

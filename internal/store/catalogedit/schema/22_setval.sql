@@ -19,7 +19,7 @@ BEGIN
     ELSIF NOT cleave.is_relay() THEN
         PERFORM cleave.enter(group_id) FROM cleave.placements_in(ARRAY[seq::oid]) WHERE kind = 'S' AND (guarded OR NOT cleave.owns(group_id));
     END IF;
-    PERFORM cleave.note_setval() FROM pg_class
+    PERFORM pg_advisory_xact_lock_shared(cleave.setval_lock(seq)), cleave.note_setval() FROM pg_class
     WHERE oid = seq AND relpersistence = 'p' AND relnamespace <> 'cleave'::regnamespace AND NOT current_setting('transaction_read_only')::boolean;
 END $$;
 
