@@ -84,6 +84,17 @@ func TestAPoolSeesNoErrorWhenARouterIsStopped(t *testing.T) {
 	eventually(func() bool { return c.Dev.PID("router-2") == 0 })
 }
 
+func TestASlowSetIsLoggedWithoutItsValue(t *testing.T) {
+	t.Parallel()
+	c := clustertest.Start(t, clustertest.Options{Edit: func(c *config.Cluster) { c.LogSlow = time.Nanosecond }})
+	_, err := c.Connect(0).Exec(t.Context(), `SET app.name = private; /* a */ set local app.other to "private"`)
+	require.NoError(t, err)
+	log, err := os.ReadFile(c.Dev.LogPath("router-1"))
+	require.NoError(t, err)
+	require.Contains(t, string(log), "app.other to ?")
+	require.NotContains(t, string(log), "private")
+}
+
 func TestASlowJoinIsLoggedAndKeepsItsComment(t *testing.T) {
 	t.Parallel()
 	ctx := t.Context()

@@ -14,6 +14,9 @@ const longestLogged = 1000 // characters of a statement
 // traceParent is all of a statement's comments that is logged, since the rest may have values.
 var traceParent = regexp.MustCompile(`traceparent\W+([0-9a-f]{2}-[0-9a-f]{32}-[0-9a-f]{16}-[0-9a-f]{2})`)
 
+// settingValue follows the name in a SET, which takes a bare word for a value too.
+var settingValue = regexp.MustCompile(`(?is)^(\s*set\b.*?(?:=|\bto\b)).*`)
+
 // trace follows a statement, unless it is part of another, and returns what logs it if it has been slow. It shows no value.
 func (s *session) trace(shape, sql string) (end func()) {
 	t, began := txn.NewTrace(), time.Now()
@@ -31,6 +34,6 @@ func (s *session) trace(shape, sql string) (end func()) {
 		if m := traceParent.FindStringSubmatch(comments); m != nil {
 			log = log.With("traceparent", m[1])
 		}
-		log.Warn("a slow statement", "", t, "statement", analyze.Abridge(shape, longestLogged))
+		log.Warn("a slow statement", "", t, "statement", analyze.Abridge(settingValue.ReplaceAllString(shape, "$1 ?"), longestLogged))
 	}
 }

@@ -4,6 +4,7 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
 )
 
 func TestCommentsAreSplitOff(t *testing.T) {
@@ -16,5 +17,19 @@ func TestCommentsAreSplitOff(t *testing.T) {
 	} {
 		bare, comments := SplitComments(sql)
 		assert.Equal(t, want, [2]string{bare, comments}, sql)
+	}
+}
+
+func TestAStringGoesOnAfterAComment(t *testing.T) {
+	for literal, want := range map[string]string{
+		"'a' -- it's\n 'b'\n-- c\n'--d'": "ab--d",
+		"E'a\\'' -- \\\n '\\''":          "a''",
+		"U&'a' -- b\n 'c' UESCAPE '!'":   "ac",
+		"$$'a' -- b\n 'c'$$":             "'a' -- b\n 'c'",
+	} {
+		tree, err := Parse("SELECT " + literal + ` AS "'x' -- y" -- z`)
+		require.NoError(t, err, literal)
+		target := tree[0].GetStmt().GetSelectStmt().GetTargetList()[0].GetResTarget()
+		assert.Equal(t, [2]string{want, "'x' -- y"}, [2]string{target.GetVal().GetAConst().GetSval().GetSval(), target.GetName()})
 	}
 }

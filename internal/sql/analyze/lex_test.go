@@ -29,7 +29,7 @@ func FuzzLexerAgreesWithPostgreSQL(f *testing.F) {
 		if _, err := Parse(sql); err != nil || strings.Contains(sql, "\x00") || !utf8.ValidString(sql) {
 			return
 		}
-		scanned, err := pg.Scan(sql)
+		scanned, err := pg.Scan(withoutCommentsInStrings(sql))
 		require.NoError(t, err)
 		theirs := map[token]bool{}
 		var bounds []int

@@ -28,7 +28,7 @@ func Parse(sql string) ([]*pg.RawStmt, error) {
 		return nil, err
 	}
 	text := respell(sql)
-	tree, err := pg.Parse(text.sql)
+	tree, err := pg.Parse(withoutCommentsInStrings(text.sql))
 	if syntax, ok := errors.AsType[*parser.Error](err); ok {
 		err := sqlstate.Errorf(sqlstate.SyntaxError, "%s", syntax.Message)
 		err.Position = int32(syntax.Cursorpos)
