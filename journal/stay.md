@@ -35,14 +35,25 @@ The host was short of processors, so the 4,500 orders/s that were offered were a
 | Rule | Orders/s | A batch's wait for its turn, ms |
 | --- | --- | --- |
 | The guest passes its barrier, and stays until it is finished | 3,000 (2,180-3,200) | 55 (41-67) |
-| **As it is now** | 2,930 (2,730-3,570) | 44 (35-63) |
+| It does neither | 2,930 (2,730-3,570) | 44 (35-63) |
 | A lane's pace includes the gaps | 3,210 (2,680-3,550) | 38 (32-39), and 10 more before the batch starts |
 | Two batches under way, not four | 3,220 (2,800-3,520) | 44 (36-52) |
 | Guests gather for 25 ms, not 10 | 2,960 (2,630-3,550) | 46 (36-57) |
 | Guests go only in gaps | 2,790 (2,410-3,230) | 48 (41-58) |
 | That, with 15 ms between gaps, and the pace | 3,130 (2,300-3,640) | 42 (34-52) |
 
-No difference in rate is beyond the noise, so no rule changed. The pace is the one to try again on a quiet machine. Each run had 2-9 failures of unknown kind. In a like overload on four cores, the one failure was an amendment that its row could not serve.
+No difference in rate is beyond the noise. So six more runs offered 3,500 orders/s on a quieter host, with two spells for each rule but the first. These are medians and ranges, in ms.
+
+| Rule | Orders' p50 | Orders' p99 | A batch's wait for its turn |
+| --- | --- | --- | --- |
+| The guest stays until it is finished | 96 | 208 (131-552) | 21 |
+| It leaves at its decision | 73 | 176 (118-374) | 13 |
+| It does so, and a lane's pace includes the gaps | 73 | 183 (121-518) | 10 |
+| **It leaves at its decision, and two batches are under way** | 70 | 136 (106-276) | 10 |
+
+Two batches had the lower mean p99 in each of the six runs. With four, an order can stand behind three gaps. A lane now keeps to two only for 100 ms after a gap, since a sale with no guests may need more to hide its prepares. That condition was not timed.
+
+Runs had 0-9 failures each, whose kind was not logged. In three overloaded runs elsewhere, all four failures were amendments that their row could not serve. Whether that also explains those at 3,500/s is not known.
 The hottest row gets 29 amendments a second at 5,000 orders/s, and nearly every batch has that row. So a stay of 15 ms takes 44% of the batches' time under any rule.
 
 ## What is left
@@ -74,6 +85,8 @@ Each statement on it then waits for a listing, which adds 5 R to `locking-long` 
 An outside mix of locking and blind checkouts had fallen 9 s behind. A like one, at 180 orders/s on 30 products with a ledger's trigger, was traced on four busy cores. Holders queued for 1.3 s and were refused
 whether or not the stock sold out, and the backlog went once the first products had. The hottest row was simply full: a holder kept it while it waited for its further rows, and batches of 1.5 orders took 12 ms each between holders.
 Near a sell-out, a blind update in that backlog waited up to 2.6 s. The trace does not show how much of this a quiet machine would have.
+
+Having orders yield to waiting holders for 10-40 ms, so that their batches grow, changed no p99 beyond the noise in the queue's simulation at 300-500 orders/s.
 
 ## Fairness
 

@@ -78,6 +78,7 @@ type lane struct {
 	lead     time.Duration // how long a batch takes to get ready for it
 	slow     bool          // the last serial step took over slowStep
 	started  time.Time     // its last batch
+	gap      time.Time     // when one last waited for guests
 	free     time.Time     // when all the batches under way should be through it
 }
 
@@ -92,8 +93,9 @@ func (l *lane) reckon(now time.Time) {
 func (l *lane) isDue(now time.Time) bool { return !now.Add(l.lead).Before(l.free) }
 
 // depth is how many batches may be undecided. Where the serial step is slow, a store would end those that stood idle behind several.
-func (l *lane) depth() int {
-	if l.slow {
+// Among guests, each batch ahead may have a gap of its own, which the pace leaves out.
+func (l *lane) depth(now time.Time) int {
+	if l.slow || now.Sub(l.gap) < leastStay {
 		return slowDepth
 	}
 	return maxDepth
@@ -175,7 +177,7 @@ func (a *advance) batchFor(t *txn) *Batch {
 		l = &lane{pace: minPace}
 		a.lanes[t.Lane] = l
 	}
-	if l.undecided >= l.depth() || l.undecided > 0 && (l.draining || !l.isDue(a.now)) || t.Patient && a.unbatched < company && a.now.Sub(l.started) < batchGap {
+	if l.undecided >= l.depth(a.now) || l.undecided > 0 && (l.draining || !l.isDue(a.now)) || t.Patient && a.unbatched < company && a.now.Sub(l.started) < batchGap {
 		return nil
 	}
 	if a.forming == nil {

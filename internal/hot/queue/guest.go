@@ -197,7 +197,7 @@ func (q *Queue) park(now time.Time, b *Batch) bool {
 	if !q.awaitsGuests(now, b) {
 		return false
 	}
-	if b.parked == 0 {
+	if b.lane.gap = now; b.parked == 0 {
 		b.parked, b.gap = q.passes+1, now
 	}
 	if !slices.Contains(q.parked, b) {

@@ -48,3 +48,19 @@ func TestABatchGivesWayToAGuestThatWaitsForIt(t *testing.T) {
 	q.Done(now, start.Batch, Outcome{})
 	require.Equal(t, Answer{ID: 2}, next())
 }
+
+func TestALaneHasFewerBatchesOnlyAmongGuests(t *testing.T) {
+	q, now, rows := New(), time.Unix(1e9, 0), []string{"row"}
+	q.Ask(now, 1, Request{Want: Commit, Rows: rows})
+	q.Advance(now)
+	q.Seen(now, "row", Sighting{Version: 7})
+	actions, _ := q.Advance(now)
+	start, _ := actions[0].(Start)
+	q.Ask(now, 2, Request{Want: Hold, Rows: rows, Guest: true})
+	q.Advance(now)
+	require.Equal(t, maxDepth, start.lane.depth(now))
+
+	q.Ready(now, start.Batch)
+	require.Equal(t, slowDepth, start.lane.depth(now))
+	require.Equal(t, maxDepth, start.lane.depth(now.Add(leastStay)))
+}
