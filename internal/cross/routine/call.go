@@ -20,6 +20,8 @@ type call struct {
 	variables []string // as the copy names them; "" is the old transition table, and " " the new
 	use       use
 	within    *block
+	lazy      bool // it is a loop's query, which PostgreSQL runs a few rows at a time
+	leftEarly bool // that loop may be
 }
 
 // use is what a copy does with a call's rows.
@@ -70,10 +72,13 @@ func (w *writer) perform(text string) string {
 	return w.add(c, tree, countRows) + setFound
 }
 
-func (w *writer) sqlStatement(sql, into string, strict bool, whole string) string {
+func (w *writer) sqlStatement(sql, into string, strict, record bool, whole string) string {
 	c, tree, _ := w.study(sql)
 	if w.count = nativeCount; c == nil {
 		return whole
+	}
+	if record {
+		w.noteDomains(tree)
 	}
 	query := tree.GetSelectStmt()
 	if (query != nil || len(analyze.Results(tree))+len(tree.GetMergeStmt().GetReturningList()) > 0) != (into != "") {
@@ -106,12 +111,15 @@ func limit(query *pg.SelectStmt, rows int64) {
 }
 
 // loopQuery is expression for a FOR loop's query. PostgreSQL runs that a few rows at a time, between the loop's statements.
-func (w *writer) loopQuery(text string) string {
+func (w *writer) loopQuery(text string, record bool) string {
 	c, tree, plan := w.study(text)
 	if c == nil {
 		return text
 	}
-	if plan.Kind == analyze.Select && (len(plan.Locks) > 0 || plan.State.Volatile) {
+	if record {
+		w.noteDomains(tree)
+	}
+	if c.lazy = plan.Kind == analyze.Select; c.lazy && (len(plan.Locks) > 0 || plan.State.Volatile) {
 		w.fail("loops over a query that locks rows or calls a volatile function")
 	}
 	w.ahead += w.add(c, tree, takeRows)
@@ -181,9 +189,10 @@ func (w *writer) bind(c *call, tree *pg.Node) {
 	taken := w.namesIn(tree)
 	for _, target := range slices.Concat(analyze.Results(tree), innerResults(tree)) {
 		if t := target.GetResTarget(); t.Name == "" {
-			_, t.Name = analyze.SplitName(cmp.Or(t.Val.GetTypeCast().GetArg(), t.Val).GetColumnRef().GetFields())
+			t.Name = resultName(t.Val)
 		}
 	}
+	listed := listedRefs(tree)
 	analyze.Replace(tree, func(n *pg.Node) *pg.Node {
 		if table := n.GetRangeVar(); table != nil {
 			return w.transitionTable(table, parameter)
@@ -193,11 +202,75 @@ func (w *writer) bind(c *call, tree *pg.Node) {
 		switch {
 		case v == "":
 			return nil
-		case rest == nil:
+		case rest == nil || !slices.Contains(listed, ref):
 			return parameter(v)
 		}
 		return &pg.Node{Node: &pg.Node_AIndirection{AIndirection: &pg.A_Indirection{Arg: parameter(v), Indirection: rest}}}
 	})
+}
+
+// resultName returns the name that a result has from a column or a variable, if any.
+func resultName(value *pg.Node) string {
+	if strings.HasPrefix(analyze.ColumnName(value), "cleave_arg_") {
+		return "?column?"
+	}
+	for {
+		inner := cmp.Or(value.GetTypeCast().GetArg(), value.GetCaseExpr().GetDefresult())
+		if part := value.GetAIndirection(); part != nil && !slices.ContainsFunc(part.Indirection, func(n *pg.Node) bool { return n.GetAIndices() == nil }) {
+			inner = part.Arg
+		}
+		if inner == nil {
+			break
+		}
+		value = inner
+	}
+	if _, name := analyze.SplitName(value.GetColumnRef().GetFields()); !strings.HasPrefix(name, "cleave_arg_") {
+		return name
+	}
+	return ""
+}
+
+// listedRefs returns the names that stand where a star means each of a row's fields. Elsewhere it means the row.
+func listedRefs(tree *pg.Node) (refs []*pg.ColumnRef) {
+	var items []*pg.Node
+	for _, row := range analyze.Find[*pg.RowExpr](tree) {
+		items = append(items, row.Args...)
+	}
+	for _, query := range analyze.Find[*pg.SelectStmt](tree) {
+		for _, row := range query.ValuesLists {
+			items = append(items, row.GetList().GetItems()...)
+		}
+	}
+	for _, when := range analyze.Find[*pg.MergeWhenClause](tree) {
+		items = append(items, when.Values...)
+	}
+	for _, target := range analyze.Find[*pg.ResTarget](tree) {
+		if target.Name == "" { // as an UPDATE's never is
+			items = append(items, target.Val)
+		}
+	}
+	for _, item := range items {
+		refs = append(refs, item.GetColumnRef())
+	}
+	return refs
+}
+
+// sortingRefs returns the names that PostgreSQL first looks for among a query's results, but for those that are a result themselves.
+func sortingRefs(tree *pg.Node) (refs []*pg.ColumnRef) {
+	for _, query := range analyze.Find[*pg.SelectStmt](tree) {
+		items := slices.Concat(query.SortClause, query.GroupClause, query.DistinctClause)
+		for i := 0; i < len(items); i++ { // it grows
+			items = slices.Concat(items, items[i].GetGroupingSet().GetContent(), items[i].GetRowExpr().GetArgs())
+			item := cmp.Or(items[i].GetSortBy().GetNode(), items[i])
+			same := func(target *pg.Node) bool {
+				return analyze.ColumnName(target.GetResTarget().GetVal()) == analyze.ColumnName(item)
+			}
+			if !slices.ContainsFunc(query.TargetList, same) {
+				refs = append(refs, item.GetColumnRef())
+			}
+		}
+	}
+	return refs
 }
 
 func innerResults(tree *pg.Node) (targets []*pg.Node) {
@@ -222,8 +295,7 @@ func (w *writer) variableOf(ref *pg.ColumnRef, taken func(*pg.ColumnRef, string)
 	}
 	v, known := w.scope[names[0]]
 	if !known && len(names) > 1 && names[0] == w.function.Name {
-		v, known = w.scope[names[1]]
-		known = known && v.argument
+		v, known = w.outermost[names[1]]
 	}
 	switch {
 	case !known:
@@ -279,11 +351,13 @@ func (w *writer) namesIn(tree *pg.Node) func(*pg.ColumnRef, string) bool {
 	if insert != nil {
 		afterwards = analyze.Find[*pg.ColumnRef](&pg.InsertStmt{ReturningList: insert.ReturningList, OnConflictClause: insert.OnConflictClause})
 	}
+	sorting := sortingRefs(tree)
 	return func(ref *pg.ColumnRef, name string) bool {
 		if len(ref.Fields) > 1 {
 			return slices.Contains(relations, name)
 		}
-		return slices.Contains(columns, name) || slices.Contains(inserted, name) && slices.Contains(afterwards, ref)
+		return slices.Contains(columns, name) || slices.Contains(inserted, name) && slices.Contains(afterwards, ref) ||
+			slices.Contains(sorting, ref) && !strings.HasPrefix(name, "cleave_arg_")
 	}
 }
 
@@ -309,8 +383,8 @@ func (w *writer) tableOf(n *pg.RangeVar, tree *pg.Node) *catalog.Relation {
 	table := w.cache.Catalog().Lookup(w.path, n.Schemaname, n.Relname)
 	if table == nil {
 		w.fail("names %s, which is temporary or does not exist", n.Relname)
-	} else if err := carries(table); err != nil {
-		w.fail("%s", err)
+	} else {
+		w.carries(table)
 	}
 	return table
 }

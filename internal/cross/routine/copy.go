@@ -24,6 +24,7 @@ import (
 
 // A Copy is a function without its calls. It is shared, and does not change.
 type Copy struct {
+	catalog  *catalog.Catalog
 	function *catalog.Function
 	trigger  analyze.Trigger // if it is one's function
 
@@ -61,7 +62,7 @@ func copyOf(c *analyze.Cache, f *catalog.Function, trigger analyze.Trigger, path
 	key := copyKey{f, trigger, strings.Join(path, "\x00")}
 	known, ok := c.Copies.Load(key)
 	if !ok {
-		made := copied{Copy: &Copy{function: f, trigger: trigger}}
+		made := copied{Copy: &Copy{catalog: c.Catalog(), function: f, trigger: trigger}}
 		if made.err = made.make(c, path); made.err != nil {
 			made.err = fmt.Errorf("function %s.%s %w", f.Schema, f.Name, made.err)
 		}
@@ -89,6 +90,7 @@ func (c *Copy) make(cache *analyze.Cache, path []string) error {
 	if err != nil {
 		return err
 	}
+	w.outermost = w.scope
 	w.source = nameArguments(c.function.Source)
 	w.tokens = analyze.Tokens(w.source)
 	if err := w.screen(); err != nil {
@@ -98,8 +100,14 @@ func (c *Copy) make(cache *analyze.Cache, path []string) error {
 	if w.err == nil && w.at < len(w.tokens) {
 		w.fail("has text after its last END")
 	}
+	w.keepsDomains()
 	c.straight = w.err == nil && w.isStraight()
-	c.body = fmt.Sprintf("<<%s>> DECLARE %s BEGIN %s %s END;", quote(c.function.Name), declarations, body, w.ending())
+	body += w.ending()
+	if w.returnsLate {
+		body = "<<cleave_body>> BEGIN " + body + " END; " + w.converted("cleave_returned.f1")
+		declarations += "cleave_returned record;"
+	}
+	c.body = fmt.Sprintf("<<%s>> DECLARE %s BEGIN %s END;", quote(c.function.Name), declarations, body)
 	return w.err
 }
 
@@ -112,7 +120,7 @@ var triggerVariables = []column{
 func (w *writer) declareInputs() (string, error) {
 	var out strings.Builder
 	declare := func(c column, given bool) {
-		w.scope[c.name] = variable{argument: true}
+		w.scope[c.name] = variable{}
 		if fmt.Fprintf(&out, "%s %s", quote(c.name), c.sqlType); given {
 			w.inputs = append(w.inputs, c)
 			fmt.Fprintf(&out, " := cleave_values[%d]::%s", len(w.inputs), c.sqlType)
@@ -126,7 +134,8 @@ func (w *writer) declareInputs() (string, error) {
 				declare(v, true)
 			}
 		}
-		return out.String(), carries(table)
+		w.carries(table)
+		return out.String(), w.err
 	}
 	parameters, result, err := signature(w.function)
 	if err != nil {
@@ -144,6 +153,9 @@ func (w *writer) declareInputs() (string, error) {
 		if p.Mode == pg.FunctionParameterMode_FUNC_PARAM_OUT || p.Mode == pg.FunctionParameterMode_FUNC_PARAM_INOUT {
 			w.outputs, w.hasOut = append(w.outputs, c), true
 		}
+		if isInput(p) && quirksOf(w.cache.Catalog(), c.sqlType)&catalog.HasLength != 0 {
+			w.fail("takes a value of %s, a domain with a length", c.sqlType)
+		}
 	}
 	if !w.hasOut {
 		w.outputs = []column{{"", typeName(result)}}
@@ -152,8 +164,9 @@ func (w *writer) declareInputs() (string, error) {
 		if inexact.MatchString(c.sqlType) || w.hasOut && strings.HasPrefix(c.name, "cleave_arg_") && slices.Contains(w.outputs, c) {
 			return "", fmt.Errorf("takes or returns a value of type %s, or has an OUT parameter with no name", c.sqlType)
 		}
+		w.carriesDeclared(c.sqlType)
 	}
-	return out.String(), nil
+	return out.String(), w.err
 }
 
 func signature(f *catalog.Function) (parameters []*pg.FunctionParameter, result *pg.TypeName, _ error) {
@@ -177,21 +190,8 @@ func typeName(t *pg.TypeName) string {
 
 func quote(name string) string { return pgx.Identifier{name}.Sanitize() }
 
-// inexact matches the types whose text would not read back as the same value in another statement.
-var inexact = regexp.MustCompile(`(^|[."])(xml|tsquery|seg|record|refcursor|unknown|any(element|array|nonarray|enum|range|multirange|compatible\w*))"?(\[\])?$`)
-
 // timeWord matches a value, a field or a constant that a time type would read by the clock.
 var timeWord = regexp.MustCompile(`(?i)(^|[({,'"])\s*(now|(today|tomorrow|yesterday)[\s\d:.+-]*)\s*($|[)},'"])`)
-
-// carries fails if a table's values would change on their way through a variable.
-func carries(table *catalog.Relation) error {
-	for _, c := range table.Columns {
-		if c.Collation != "" || inexact.MatchString(c.Type) || c.Base != nil && (c.Base.Collation != "" || inexact.MatchString(c.Base.Type)) {
-			return fmt.Errorf("uses %s, whose column %s has a collation, or a type whose text may read back as another value", table, c.Quoted)
-		}
-	}
-	return nil
-}
 
 // nameArguments puts names in place of $1 and its like.
 func nameArguments(source string) string {
@@ -218,6 +218,8 @@ func (w *writer) screen() error {
 		_, checked := w.cache.Catalog().CheckClock(t.Text)
 		switch {
 		case !t.Name:
+		case t.Text == w.function.Name && w.joined(i+1, 2) == ".found":
+			return errors.New("names FOUND by the function's label")
 		case t.Text == "found" || t.Text == "row_count":
 			w.countsMatter = true
 		case t.Text == "tg_relid" && !strings.HasPrefix(w.joined(i+1, 6), "::regclass::text"):

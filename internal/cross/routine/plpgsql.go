@@ -26,12 +26,16 @@ type writer struct {
 	hasOut  bool   // the function has OUT parameters
 	ahead   string // the calls that must come ahead of the statement that is being written
 	count   string // what ROW_COUNT is, if the last statement has set that
+
+	outermost   map[string]variable // the scope that the function's name labels
+	returnsLate bool                // see result
+	losesDomain bool                // see keepsDomains
+	setsField   bool
 }
 
 type variable struct {
-	argument bool
-	label    bool
-	record   bool // of no named type
+	label  bool
+	record bool // of no named type
 }
 
 func (w *writer) fail(format string, args ...any) {
@@ -163,7 +167,9 @@ func (w *writer) rest() string {
 }
 
 func (w *writer) assignment() string {
+	from := w.at
 	target := w.until(":", "=")
+	w.noteTargets(from)
 	if w.take(":"); strings.Contains(target, "(") {
 		w.fail("calls a function in a subscript")
 	}
@@ -174,11 +180,11 @@ func (w *writer) assignment() string {
 
 // labelled writes a block or a loop, which has a scope of its own.
 func (w *writer) labelled() string {
-	outer, label := w.scope, ""
+	outer, label, name := w.scope, "", ""
 	w.scope = maps.Clone(outer)
 	defer func() { w.scope = outer }()
 	if w.take("<", "<") {
-		name := w.name()
+		name = w.name()
 		w.expect(">", ">")
 		if _, taken := w.scope[name]; taken || name == w.function.Name {
 			w.fail("has a label and a variable named %s", name)
@@ -187,11 +193,15 @@ func (w *writer) labelled() string {
 	}
 	var text string
 	if word := w.peek(0); word == "declare" || word == "begin" {
-		text = label + w.blockBody()
+		text = label + w.blockBody(name)
 	} else {
 		ahead, head := w.loopHead()
 		w.expect("loop")
+		from, calls := w.at, len(w.calls)
 		text = ahead + label + head + w.statements() + " END LOOP;"
+		if ahead != "" && w.err == nil {
+			w.calls[calls-1].leftEarly = w.mentions(from, w.at, "exit", "continue", "return")
+		}
 		w.expect("end", "loop")
 	}
 	if w.at < len(w.tokens) && w.tokens[w.at].Name {
@@ -203,7 +213,21 @@ func (w *writer) labelled() string {
 	return text
 }
 
-func (w *writer) blockBody() string {
+func (w *writer) mentions(from, to int, words ...string) bool {
+	return slices.ContainsFunc(w.tokens[from:to], func(t analyze.Token) bool { return slices.Contains(words, t.Text) })
+}
+
+// followedBy says whether a name has some token after it anywhere.
+func (w *writer) followedBy(name, next string) bool {
+	for i, t := range w.tokens {
+		if t.Name && t.Text == name && w.joined(i+1, 1) == next {
+			return true
+		}
+	}
+	return false
+}
+
+func (w *writer) blockBody(label string) string {
 	text, ends := "DECLARE ", ""
 	for w.peek(0) != "begin" && w.err == nil {
 		if w.take("declare") {
@@ -211,6 +235,9 @@ func (w *writer) blockBody() string {
 		}
 		declaration := w.declaration()
 		if calls := w.flush(); calls != "" {
+			if w.followedBy(label, ".") { // which would not reach the new block's variables
+				w.fail("uses a table or the session in a declaration, and its block's label %s ahead of a name", label)
+			}
 			text, ends = text+" BEGIN "+calls+" DECLARE ", ends+" END;"
 		}
 		text += declaration
@@ -245,7 +272,7 @@ func (w *writer) declaration() string {
 	if name == "found" || kind == "cursor" || kind == "scroll" || kind == "no" || kind != "record" && inexact.MatchString(kind) {
 		w.fail("declares %s %s", name, kind)
 	}
-	w.until(";", ":", "=", "default")
+	w.carriesDeclared(w.until(";", ":", "=", "default"))
 	text := w.since(from)
 	if w.take(":", "=") || w.take("=") || w.take("default") {
 		text += " := " + w.expression(w.until(";"))
@@ -279,6 +306,7 @@ func (w *writer) loopHead() (ahead, head string) {
 func (w *writer) forHead() string {
 	first := w.at
 	head := "FOR " + w.until("in") + " IN "
+	w.noteTargets(first)
 	if w.expect("in"); w.take("reverse") {
 		head += "REVERSE "
 	}
@@ -287,7 +315,7 @@ func (w *writer) forHead() string {
 	}
 	text := w.until("loop", "..")
 	if !w.take("..") {
-		return head + w.loopQuery(text)
+		return head + w.loopQuery(text, w.isRecord(first))
 	}
 	if head += w.expression(text) + " .. " + w.expression(w.until("loop", "by")); w.take("by") {
 		head += " BY " + w.expression(w.until("loop"))
@@ -296,6 +324,11 @@ func (w *writer) forHead() string {
 		w.scope[w.tokens[first].Text] = variable{}
 	}
 	return head
+}
+
+// isRecord says whether a token is a variable of type record, with no field after it.
+func (w *writer) isRecord(at int) bool {
+	return at < len(w.tokens) && w.scope[w.tokens[at].Text].record && w.joined(at+1, 1) != "."
 }
 
 // branches follows IF or ELSIF. The latter becomes an IF of its own, so that a call can come ahead of it.
@@ -363,12 +396,21 @@ func (w *writer) result(value string) string {
 			values = append(values, printed(quote(c.name)))
 		}
 	case value == "":
-	case w.trigger.Table != nil:
-		return fmt.Sprintf("DECLARE cleave_result %s := %s; BEGIN %s RETURN; END;", w.trigger.Table, value, event(returnEvent, 0))
+	case w.followedBy("exception", "when"): // PostgreSQL converts the value beyond the reach of handlers
+		w.returnsLate = true
+		return "cleave_returned := ROW((SELECT " + value + ")); EXIT cleave_body;"
 	default:
-		return fmt.Sprintf("DECLARE cleave_result %s := %s; BEGIN %s RETURN; END;", w.outputs[0].sqlType, value, event(returnEvent, 0, printed("cleave_result")))
+		return w.converted(value)
 	}
 	return event(returnEvent, 0, values...) + " RETURN;"
+}
+
+// converted returns a value as the function's type.
+func (w *writer) converted(value string) string {
+	if w.trigger.Table != nil {
+		return fmt.Sprintf("DECLARE cleave_result %s := %s; BEGIN %s RETURN; END;", w.trigger.Table.Qualified, value, event(returnEvent, 0))
+	}
+	return fmt.Sprintf("DECLARE cleave_result %s := %s; BEGIN %s RETURN; END;", w.outputs[0].sqlType, value, event(returnEvent, 0, printed("cleave_result")))
 }
 
 func (w *writer) raise() string {
@@ -410,14 +452,16 @@ func (w *writer) query() string {
 		w.at++
 	}
 	sql, intoAt := w.since(from), w.at
-	var strict bool
+	var strict, record bool
 	if w.take("into") {
 		strict = w.take("strict")
+		record = w.isRecord(w.at)
 		for w.name(); w.take(".") || w.take(","); {
 			w.name()
 		}
 	}
+	w.noteTargets(intoAt)
 	into := w.since(intoAt)
 	sql += " " + w.rest()
-	return w.sqlStatement(sql, into, strict, w.since(from))
+	return w.sqlStatement(sql, into, strict, record, w.since(from))
 }

@@ -14,6 +14,7 @@ import (
 	"cleave/internal/pg/literal"
 	"cleave/internal/pg/sqlstate"
 	"cleave/internal/pg/wire"
+	"cleave/internal/sql/catalog"
 )
 
 // Session is the client's, in the middle of one of its statements.
@@ -27,7 +28,7 @@ type Session interface {
 	// Catch returns a call's error if the transaction can go on after it, from a savepoint, and otherwise nil.
 	Catch(error) *pgconn.PgError
 	// TypeName returns a result's type as SQL.
-	TypeName(oid uint32) (string, error)
+	TypeName(oid uint32, modifier int32) (string, error)
 	// Takes says whether the session has a shortcut.
 	Takes(shortcut.Set) bool
 }
@@ -216,14 +217,19 @@ func (r *run) query(c *call, arguments [][]byte) (q wire.Query, _ error) {
 		}
 		types, q.Params, arguments = append(types, string(arguments[0])), append(q.Params, arguments[1]), arguments[2:]
 	}
-	q.SQL = replaceParameters(c.sql, func(n int) string { return "($" + strconv.Itoa(n) + "::" + types[n-1] + ")" })
+	q.SQL = replaceParameters(c.sql, func(n int) string {
+		if sqlType := types[n-1]; q.Params[n-1] == nil && !strings.HasSuffix(sqlType, "[]") && quirksOf(r.catalog, sqlType)&catalog.IsDomain != 0 {
+			return "(('{}'::" + sqlType + "[])[$" + strconv.Itoa(n) + "::pg_catalog.int4])" // a null that passes no check, as in an insert's OLD
+		}
+		return "($" + strconv.Itoa(n) + "::" + types[n-1] + ")"
+	})
 	return q, nil
 }
 
 func (r *run) keep(c *call, a Answer) error {
 	columns := []column{}
 	for _, field := range a.Columns {
-		name, err := r.session.TypeName(field.DataTypeOID)
+		name, err := r.session.TypeName(field.DataTypeOID, field.TypeModifier)
 		if err != nil {
 			return err
 		}
@@ -244,8 +250,14 @@ func (r *run) keep(c *call, a Answer) error {
 	return nil
 }
 
+// ofNoRow are the classes of errors that no row of a query causes.
+var ofNoRow = []string{"08", "0A", "25", "3F", "40", "42", "53", "54", "55", "57", "58", "CL", "XX"}
+
 // catch has the copy raise a call's error, if it has a handler that may want that.
 func (r *run) catch(c *call, err error) error {
+	if e, ok := errors.AsType[*pgconn.PgError](err); ok && c.lazy && (c.leftEarly || c.within.protection() != nil) && !slices.Contains(ofNoRow, e.Code[:2]) {
+		return sqlstate.Errorf(sqlstate.Unsupported, "function %s uses several stores, and cannot tell how far its loop would have come before this error: %s", r.function.Name, e.Message)
+	}
 	if c.within.protection() == nil || len(r.open) == 0 {
 		return err
 	}

@@ -283,23 +283,24 @@ func (c caller) Catch(err error) *pgconn.PgError {
 }
 
 type typeKey struct {
-	oid uint32
+	oid      uint32
+	modifier int32
 }
 
-func (c caller) TypeName(oid uint32) (name string, err error) {
+func (c caller) TypeName(oid uint32, modifier int32) (name string, err error) {
 	s := c.s
 	known := &s.Tx.View.Analyzer.Copies
-	if name, ok := known.Load(typeKey{oid}); ok {
+	if name, ok := known.Load(typeKey{oid, modifier}); ok {
 		return name.(string), nil //nolint:forcetypeassert // the key has nothing else
 	}
 	db, err := s.Stores.First().Pool(s.Tx.Context())
 	if err == nil {
-		err = db.QueryRow(s.Tx.Context(), `SELECT pg_catalog.format_type($1, -1)`, oid).Scan(&name)
+		err = db.QueryRow(s.Tx.Context(), `SELECT pg_catalog.format_type($1, $2)`, oid, modifier).Scan(&name)
 	}
 	if err != nil {
 		return "", sqlstate.Errorf(sqlstate.Retry, "the first store could not name a type: %v", err)
 	}
-	known.Store(typeKey{oid}, name)
+	known.Store(typeKey{oid, modifier}, name)
 	return name, nil
 }
 

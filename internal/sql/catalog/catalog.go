@@ -31,6 +31,7 @@ type Catalog struct {
 	timeless  map[string]bool // types, by name
 	domains   map[string]Clock
 	checked   map[string]Clock
+	quirks    map[string]Quirks
 	source    *dump // as it was before linking
 	standIns  map[int]*ForeignKey
 	recalled  recalled

@@ -57,6 +57,7 @@ func Decode(text []byte, earlier *Catalog) (*Catalog, error) {
 		timeless:  make(map[string]bool, len(d.Timeless)),
 		domains:   d.Domains,
 		checked:   d.Checked,
+		quirks:    d.Quirks,
 	}
 	for _, name := range d.Timeless {
 		c.timeless[name] = true
@@ -102,6 +103,7 @@ type dump struct {
 	Timeless    map[uint32]string // the types that have no time in them
 	Domains     map[string]Clock  // those whose default may read the time
 	Checked     map[string]Clock  // see CheckClock
+	Quirks      map[string]Quirks
 	Operators   []struct {
 		Name     string
 		Function uint32

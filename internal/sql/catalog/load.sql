@@ -170,6 +170,19 @@ SELECT json_build_object(
         UNION ALL SELECT reltype FROM pg_depend JOIN pg_class c ON c.oid = objid WHERE (refclassid, refobjid, classid) = ('pg_type'::regclass, type, 'pg_class'::regclass)) h (holder))
     SELECT json_object_agg(typname, clock) FROM (SELECT typname, max(clock) AS clock FROM holders JOIN pg_type t ON t.oid = type GROUP BY 1) x),
 
+'Quirks', (WITH RECURSIVE holders (type, quirk) AS (
+    SELECT oid, 1 FROM pg_type WHERE oid >= 16384 AND typtype = 'd'
+    UNION SELECT domain, 2 FROM under WHERE domain >= 16384 AND modifier >= 0 AND base = ANY ('{bpchar, varchar, bit, varbit, _bpchar, _varchar, _bit, _varbit}'::regtype[])
+    UNION SELECT contypid, 4 FROM pg_constraint WHERE contypid >= 16384 AND NOT convalidated
+    UNION SELECT domain, 8 FROM under JOIN pg_type d ON d.oid = domain JOIN pg_type b ON b.oid = base WHERE domain >= 16384 AND d.typcollation <> b.typcollation
+    UNION SELECT reltype, 8 FROM pg_class c WHERE relkind = 'c'
+        AND EXISTS (SELECT FROM pg_attribute JOIN pg_type t ON t.oid = atttypid WHERE attrelid = c.oid AND attcollation <> typcollation OFFSET 0)
+    UNION SELECT holder, quirk FROM holders, LATERAL (
+        SELECT objid FROM pg_depend WHERE (refclassid, refobjid, classid) = ('pg_type'::regclass, type, 'pg_type'::regclass)
+        UNION ALL SELECT (SELECT reltype FROM pg_class WHERE oid = objid) FROM pg_depend
+        WHERE (refclassid, refobjid, classid) = ('pg_type'::regclass, type, 'pg_class'::regclass) AND quirk > 2) h (holder))
+    SELECT json_object_agg(typname, quirks) FROM (SELECT typname, bit_or(quirk) AS quirks FROM holders JOIN pg_type t ON t.oid = type GROUP BY 1) x),
+
 'Operators', (SELECT json_agg(x) FROM (
     SELECT oprname AS name, oprcode::oid::int8 AS function FROM pg_operator WHERE oid >= 16384
     UNION ALL SELECT '::', castfunc::int8 FROM pg_cast WHERE oid >= 16384
