@@ -24,7 +24,7 @@ The migrations took 210-270 ms either way, with two routers. The peak day was no
 
 ## Transfers
 
-Each update by key waited for a barrier, and the commit for a third. A holder's update already ran ahead of its barrier, under a savepoint. So does any transaction's first in a store now.
+Each update by key waited for a barrier, and the commit for a third. A holder's update already ran ahead of its barrier, under a savepoint. So does any transaction's first in a store now, [with no savepoint](bugs/update-ahead-had-another-xmin.md).
 The first store's barrier is begun only at the commit, beside the `PREPARE`, since a statement in the second would retire it.
 
 | 150 transfers/s either way, 2 ms apart, in alternated runs of 4 s on four busy cores | Before | After |

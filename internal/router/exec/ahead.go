@@ -3,21 +3,25 @@ package exec
 import (
 	"time"
 
+	"cleave/internal/base/timing"
 	"cleave/internal/commit/xact"
 	"cleave/internal/pg/sqlstate"
 	"cleave/internal/pg/wire"
 	"cleave/internal/router/state"
 	"cleave/internal/router/txn"
+	"cleave/internal/router/versions"
 	"cleave/internal/sql/analyze"
 )
 
-// Two kinds of write run ahead of the barrier, under a savepoint, and run again after it if they may have missed a commit.
+// Two kinds of write run ahead of the barrier, and run again after it if they may have missed a commit.
 //
 // An insert that reads nothing needs the barrier only so that its foreign keys find a parent which another transaction
 // is still committing. When its own transaction has written the parents' table, the parent is nearly always its own.
 //
 // An update of one row by a unique key waits in the store for any participant that has changed that row, and then takes the newest version.
 // So if it finds its row and succeeds, the barrier would have changed nothing.
+//
+// A savepoint gives rows another xmin than their transaction's id. So an update that is the first in its store has none, and begins there again instead.
 
 var (
 	beforeAhead = wire.Query{SQL: "SAVEPOINT cleave_ahead"}
@@ -28,7 +32,25 @@ var (
 // stuckAhead is when an update begins a barrier after all. Its row may be held by a participant that only a barrier's help will finish soon.
 const stuckAhead = 50 * time.Millisecond
 
+var errRanAhead = sqlstate.Errorf(sqlstate.Retry, "an update may have missed a concurrent commit; run it again")
+
+// mayRunAhead has a later update claim its table's xmin, as a batch does.
+func (x *Executor) mayRunAhead(p *txn.Participant, r *state.Request) bool {
+	if r.Kind != analyze.Update {
+		return true
+	}
+	if limit := x.Env.Timeouts.Lock; r.RanAhead || 0 < limit && limit < 2*timing.DoubtAfter { // it could run out behind a transaction that has committed
+		return false
+	}
+	if !p.Begun() {
+		return x.Pinned[p.Store] == nil
+	}
+	granted, _ := x.Versions.Claim(x.Tx.Context(), p.Store, r.Writes[0], versions.Batched)
+	return granted
+}
+
 func (x *Executor) runAhead(p *txn.Participant, r *state.Request) (tag string, err error) {
+	first := r.Kind == analyze.Update && !p.Begun()
 	if r.Kind == analyze.Update {
 		p.RetireBarrier()
 	}
@@ -38,20 +60,24 @@ func (x *Executor) runAhead(p *txn.Participant, r *state.Request) (tag string, e
 		written := []xact.Table{{Store: p.Store, Name: r.Writes[0].Qualified}}
 		defer time.AfterFunc(stuckAhead, func() { x.Tx.BarrierFor(written) }).Stop()
 	}
-	x.NoteUse(p, r)
-	x.conns.Of(p).ranAhead++
-	p.Owe(beforeAhead)
+	if x.NoteUse(p, r); !first {
+		x.conns.Of(p).ranAhead++
+		p.Owe(beforeAhead)
+	}
 	start := x.Out.Mark()
 	x.Out.Provide(func() (bool, error) { return r.Kind == analyze.Insert, nil }) // an update's notices and row wait for its outcome
 	tag, err = x.RunInside(p, r)
 	if err = x.Out.Settle(true, err); !mayHaveMissed(r, tag, err) || !p.Begun() {
-		if err == nil {
+		if err == nil && !first {
 			p.Owe(keepAhead)
 		}
 		return tag, err
 	}
 	if !x.Out.Retract(start) {
 		return "", errMissedCommit
+	}
+	if r.RanAhead = true; first {
+		return "", errRanAhead
 	}
 	if err := x.Tx.RollBackTo(p, undoAhead); err != nil {
 		return "", err

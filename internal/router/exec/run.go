@@ -88,7 +88,7 @@ func (x *Executor) conclude(r *state.Request, t *routed, tag string, err error) 
 	}
 	x.undo(t)
 	x.Keys.ForgetParents()
-	return "", &AgainError{Cause: x.ExplainPlaceholder(t.homes[0], r, err), Waits: !errors.Is(err, txn.ErrGaveWay) && !errors.Is(err, txn.ErrOutOfOrder)}
+	return "", &AgainError{Cause: x.ExplainPlaceholder(t.homes[0], r, err), Waits: !errors.Is(err, txn.ErrGaveWay) && !errors.Is(err, txn.ErrOutOfOrder) && !errors.Is(err, errRanAhead)}
 }
 
 // undo gives up the participants that a try has begun, and the groups that it has entered.
@@ -117,7 +117,7 @@ func (x *Executor) diagnose(r *state.Request, err error, homes []*store.Store, p
 		}
 		x.Keys.Enforcer().Abandon()
 		return true, errWrote
-	case errors.Is(err, txn.ErrGaveWay), errors.Is(err, txn.ErrOutOfOrder):
+	case errors.Is(err, txn.ErrGaveWay), errors.Is(err, txn.ErrOutOfOrder), errors.Is(err, errRanAhead):
 		x.Keys.Enforcer().Abandon()
 		return true, err
 	case errors.Is(err, txn.ErrMarksChanged):
@@ -150,8 +150,6 @@ func (x *Executor) RunAt(p *txn.Participant, r *state.Request) (string, error) {
 	}
 	for how := strategy.Strategy(0); ; {
 		switch how = x.chooseAt(p, r, how); how { //nolint:exhaustive // runPlainly has the rest
-		case strategy.Ahead:
-			return x.runAhead(p, r)
 		case strategy.OnStandby:
 			if tag, done, err := x.runOnStandby(p, r); done {
 				return tag, err
@@ -166,6 +164,12 @@ func (x *Executor) RunAt(p *txn.Participant, r *state.Request) (string, error) {
 			}
 		case strategy.Listed:
 			return x.runListed(p, r)
+		case strategy.Ahead:
+			if x.mayRunAhead(p, r) {
+				return x.runAhead(p, r)
+			}
+			how = strategy.Inside
+			fallthrough
 		default:
 			if err := x.Tx.AwaitBarrier(p, r.Plan); err != nil {
 				return "", err

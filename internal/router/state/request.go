@@ -41,6 +41,7 @@ type Request struct {
 	Listing      *Listing // goes ahead of it too
 	InOrder      []string // the tables for which its snapshot is taken, and checked, before it runs
 	Order        WriteOrder
+	RanAhead     bool // of its barrier, and may have missed a commit
 	Early        *Early
 	ChecksKeys   bool // it has run, and its keys are being checked
 	Join         JoinTries

@@ -42,7 +42,7 @@ const (
 	TruncateAcross
 	Across // one store evaluates it over rows from the others
 
-	Ahead          // of the barrier, under a savepoint
+	Ahead          // of the barrier
 	Simple         // inside the participant's transaction, in the simple protocol
 	Alone          // a read, in one pipeline that is its whole transaction
 	SelfCommitting // outside any transaction block
