@@ -140,7 +140,7 @@ func (x *Executor) claim(at *store.Store, table *catalog.Relation, use versions.
 const declareVersions = "If xmin is only a row's version, list the table under row_versions in the cluster file, and restart the routers."
 
 func sharedXmin(table *catalog.Relation) error {
-	e := sqlstate.Errorf(sqlstate.Unsupported, "rows of %s that different transactions wrote may share an xmin, since they were committed in a batch", table)
+	e := sqlstate.Errorf(sqlstate.Unsupported, "rows of %s may not have their own transactions' xmin, since they were committed in a batch or under a hot row", table)
 	e.Hint = declareVersions
 	return e
 }
