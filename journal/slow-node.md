@@ -59,6 +59,10 @@ A machine that woke for 5 ms at a time was never replaced. Each waking was a sig
 
 **Wrong guess.** The sleep was first timed in Go. Beside 20 busy goroutines on one processor that saw standstills, since the wait for Go's scheduler is none for a CPU. Timed in C, it saw none.
 
+**A machine that loses half its time still serves.** With random pauses and runs of up to 120 or 200 ms each, no pause passed 0.25 s, yet it was replaced in four of four runs of 15 s: most questions
+fall into a pause. So a later standstill counts only if the machine has run for under a quarter of its length since the last. Then it was replaced in none of eight. No test in CI covers that.
+A real stutter is replaced as before, in 1.2-1.4 s. On saturated cores that took 2.1 and 2.3 s, against 1.9 s in one run before.
+
 The model is unchanged, since it lets any node start a term at any time.
 
 Milliseconds from the first pause until a lease on another primary, the worst of four faults (`BenchmarkFailover/machine_stutters`, on four cores of a busy machine, at about 5,000 writes a second).

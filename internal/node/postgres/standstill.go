@@ -40,6 +40,7 @@ const (
 	watchEvery  = 25 * time.Millisecond
 	standstill  = 75 * time.Millisecond // of lateness, beyond any wait for a CPU
 	recoveredBy = 2 * watchEvery
+	calm        = time.Second // of running, after which a standstill is a first one
 )
 
 // standstills are what one thread sees of its own sleep.
@@ -55,15 +56,20 @@ func (s *standstills) watch(ctx context.Context) {
 		return
 	}
 	defer stats.Close()
-	for ctx.Err() == nil {
+	for ran := calm; ctx.Err() == nil; {
 		var counted C.longlong
 		late := time.Duration(C.nap(C.int(stats.Fd()), C.long(watchEvery), &counted))
 		queued, now := time.Duration(counted), time.Now()
 		if queued < 0 {
 			return
 		}
-		if late-queued >= standstill && queued < late/4 {
-			s.ended.Store(&now)
+		if late-queued < standstill || queued >= late/4 {
+			ran += watchEvery
+		} else {
+			if ran >= calm || ran < late/4 { // one that gets a fair part of the time between its pauses still serves
+				s.ended.Store(&now)
+			}
+			ran = 0
 		}
 		s.turned.Store(&now)
 	}
