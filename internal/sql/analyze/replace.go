@@ -2,6 +2,7 @@ package analyze
 
 import (
 	"cmp"
+	"errors"
 	"slices"
 	"strings"
 
@@ -16,7 +17,11 @@ func ParseExpression(sql string) (*pg.Node, error) {
 	if err != nil {
 		return nil, err
 	}
-	return parsed[0].GetStmt().GetSelectStmt().GetTargetList()[0].GetResTarget().GetVal(), nil
+	targets := parsed[0].GetStmt().GetSelectStmt().GetTargetList()
+	if len(targets) == 0 { // as PostgreSQL prints the definition of what has just been dropped
+		return nil, errors.New("an expression is missing")
+	}
+	return targets[0].GetResTarget().GetVal(), nil
 }
 
 // Replace changes a tree in place. Wherever with returns a node, that takes the place of the one that it was given.

@@ -53,7 +53,8 @@ def applied(conn: psycopg.Connection, sql: str) -> bool:
         conn.execute(sql, prepare=False)
         return True
     except psycopg.Error as error:
-        if error.sqlstate not in NOT_APPLIED:
+        commits_by_itself = sql.startswith(("CREATE INDEX CONCURRENTLY", "VACUUM"))  # it changes no row, and its paused router may be taken for lost
+        if error.sqlstate not in NOT_APPLIED and not (commits_by_itself and error.sqlstate == "08007"):
             raise
         return False
 
