@@ -42,10 +42,17 @@ func (k *keeper) backUp(ctx context.Context, self *node.Report, held *holding, b
 		return err
 	}
 	delete(k.failed, held.repo.Key)
-	if err := badPages(held, b); err != nil {
-		return err
+	return k.makeRoom(ctx, self, held, b)
+}
+
+// makeRoom expires what the newest backup, which must be whole, has replaced. The next check repeats it if it fails.
+func (k *keeper) makeRoom(ctx context.Context, self *node.Report, held *holding, newest pgbackrest.Backup) error {
+	err := badPages(held, newest)
+	if err == nil {
+		err = k.expireAfterBackup(ctx, self, held)
 	}
-	return k.expireAfterBackup(ctx, self, held)
+	k.expiring[held.repo.Key] = err != nil
+	return err
 }
 
 // takeBackup resumes no backup, since that may have been of another node, and pgBackRest would go by the files' sizes and times.

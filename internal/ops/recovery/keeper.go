@@ -34,6 +34,7 @@ type keeper struct {
 	next     time.Time         // of the primary's next check
 	gapSince map[int]time.Time // by repository
 	failed   map[int]failedBackup
+	expiring map[int]bool // the expiry after the last backup has yet to succeed
 }
 
 func newKeeper(c *config.Cluster, name string) (*keeper, error) {
@@ -42,7 +43,7 @@ func newKeeper(c *config.Cluster, name string) (*keeper, error) {
 		return nil, err
 	}
 	repo, err := Open(c, c.Archive.Name)
-	return &keeper{cluster: c, store: sc, node: sc.Nodes[i], repo: repo, segments: postgres.SegmentsOf(sc.Nodes[i])}, err
+	return &keeper{cluster: c, store: sc, node: sc.Nodes[i], repo: repo, segments: postgres.SegmentsOf(sc.Nodes[i]), expiring: map[int]bool{}}, err
 }
 
 // KeepBackups runs beside a node until ctx ends, if the cluster has an archive. A primary backs its store up and fills the
@@ -177,6 +178,9 @@ func (k *keeper) keep(ctx context.Context, self *node.Report, history wal.Histor
 	case !errors.Is(err, errLacks):
 		if delete(k.gapSince, repo); age(last.Backup) < k.cluster.Archive.BackupInterval() {
 			delete(k.failed, repo)
+			if err == nil && k.expiring[repo] && last.Label == held.backups[len(held.backups)-1].Label {
+				return k.makeRoom(ctx, self, held, last.Backup)
+			}
 			return errors.Join(err, badPages(held, last.Backup))
 		}
 		return k.backUp(ctx, self, held, errDue)
