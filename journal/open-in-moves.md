@@ -6,7 +6,7 @@ Each bug in the table has a script that is expected to fail. [One experiment](..
 | --- | --- | --- |
 | A fast-path `setval` with text arguments is lost in the old store. | A wrapper on `regclass`'s input function, the only code that such a call passes | It costs nothing that one run could measure, against our earlier guess. But `pg_input_is_valid('absent', 'regclass')` then fails with `42P01`, for every client. libpq's fast-path calls are binary, and guarded. A twin of `setval` under another OID was not built, since every stored expression would have to be rewritten. |
 | A quiet direct client's cancelled commit is read and lost (N3). | A trigger on each table that turns the log up | One that fires at the write misses a later `SET`. A deferred one makes `TRUNCATE` and `CREATE INDEX` fail with `55006` after any write. Without the log line the backend makes [no system call that could be held](bugs/quiet-direct-commit-is-read-then-lost.md). |
-| No flip fits at a round trip of 50 ms (N51). | A build with a deadline of 1.5 s | It flipped an idle table with a stall of 567 ms. The drain alone is six round trips or more. The timers leave no room for that and a failover within P5, so it was not kept. A drain with fewer round trips was not built. |
+| No flip fits at a round trip of 50 ms (N51). | A build with a deadline of 1.5 s | It flipped an idle table with a stall of 567 ms. The drain alone is six round trips or more. The timers leave no room for that and a failover within P5, so it was not kept. A drain with fewer round trips was not built. Its script has since passed once, with a stall of 553 ms, and does not confirm that its delay applied. |
 | A flip gives up beside slow writers (N49). | None new | With writers of 3 s that begin a second apart, the next one is held for 2 s at least, or an open one fails. [The earlier build](bugs/flip-rolls-back-slow-writers.md) showed that. |
 | A flip waits for an open transaction that has selected from a sequence. | Read, and not changed | The router enters the group for any use of a sequence. Without that, a flip could overtake the read and fail it. Its script had been taken to show [another cause](bugs/flip-cannot-lock-a-sequence-beside-a-procedure.md), which is fixed. |
 | A reversal waits for a rewritten table (N77). | Not built | The follower could rewrite its own rows. That doubles the migration's lock, and the reversal would still wait for a comparison, which takes [a fifth to a half](backfill.md#beyond-memory) of a copy's time. |

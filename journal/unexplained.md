@@ -33,4 +33,5 @@ These rows of the list of known bugs are neither fixed nor disproved.
 | New | In [one fault run](outside-record.md) a carried feed never caught up. Its logs were not kept. | Not reproduced by its seed. Its [likely cause](open-in-moves.md#limits-that-are-no-bugs), a dropped slot that a failover brings back, [happens on PostgreSQL too](../experiments/limits/failover_slots.py). |
 | New | While the host took half of the machine's CPU, `TestCallsGetTheirOwnRepliesAndErrors` twice lost its coordinator, `TestCutsOfTwoRoutersUnderLoad` got no cut, and a login of `TestStoresGetTheRecordedTraffic` was refused. `status` showed no primary or no mover in `standby-read-misses-commit-that-was-shown`, `cancel-of-a-join-takes-the-right-to-signal` and `feed-changes-between-check-and-fence`. A switchover was refused in `old-slot-returns-with-a-silent-gap`, and chose another node in `switchover-in-a-backup-confirms-points-without-files`. A store was not yet up in `upgrade-is-refused-for-good-after-pg-upgrade`, a table was not yet hot in `ids-out-of-order-after-direct-lock-of-a-parent`, and `known-k39-first-orders-wait-when-checkout-reads-after-update` waited 12 s. Members did not answer at the end of the upgrade from format 8. `TestDemo` broke P5, and checkouts found no free connection in `TestExternalStoresUnderAFlashSale` and `TestMovesBetweenMajorVersions`. `TestScatteredSchemasGetOnePostgreSQLsAnswers` ran past its 20 minutes. | Each message is that of a time limit, and hundreds of processes were waiting to run. The first ten passed in a later run, and `TestDemo` and `TestMovesBetweenMajorVersions` did by themselves. No cause was proved, and no test was changed. |
 | New | `TestAnyTableArrivesByteForByteWhenConfined` failed once in a full run, after 269 s where it takes 119. The failing lines were not kept. | Pausing its processes at random brought out [one cause](bugs/a-seconds-stall-fails-a-step.md), which is fixed. That it was this run's is inferred. Pauses of up to 11 s also used up its minute for a drain. Before that it passed six whole runs, among them ones on starved cores, with every batch made a backlog, and with autovacuum each second. Its light cases passed six more with connections closed after 60 ms. |
+| New | With 100 routers and paced logins, 62-76 orders of a sale day failed, where 4 had before. On one cluster `TestTheSmallestCrowdOfLoneUpdatesMakesATableHot` failed once in 93 runs, and `TestPeakDay` broke P5 once on four cores. Chaos runs on saturated cores broke P5 with stalls of 2.0-3.1 s. | Not traced. |
 | New | In `moves/nothing-is-lost-at-any-step`, a migration got `08007` once, with "terminating connection due to administrator command". | Its router was paused for a second, past its lease, while `CREATE INDEX CONCURRENTLY` ran. A coordinator then ends a backend that holds others up, and such a statement's outcome is unknown. The script now accepts that for it and for `VACUUM` alone, which change no row. The servers' logs were not kept, so which statement it was is inferred. |

@@ -47,3 +47,29 @@ In the reversal it waited 21 ms for them. The evidence that this is the queue, a
 
 A first guess from earlier runs on eight cores, that the day needs 28 cores, was wrong: batches grow with the load, so an order costs 6.5 ms of CPU at 2,500/s and 4.4 at 5,000.
 So the coordination has to change first: how long an amendment keeps batches from their rows, then the flips, and only then the CPU.
+
+## At commit 465cb184
+
+This has [bounds for ids](bounds.md), [a shorter stay](stay.md), [fewer trips and cuts](day-costs.md) and [a gentler flip](after-a-flip.md). It ran on a slower machine, an AMD EPYC, where 4,000 a second are at the edge.
+Three runs alternated with 1e0fde90. The new build placed 4,015, 3,953 and 3,982 a second, and the old 3,039, 3,547 and 3,006. The host withheld more from the old one: 20-162 s of the cores' time against 14-48.
+This is the new build's calmest run, with a median of 504 ms and a p99 of 2,051. Nothing failed.
+
+| Phase | Seconds | Median, ms | 90% | 99% | Slowest | Cores busy | Mean ms in `INSERT`, `UPDATE`, `COMMIT`, and for a connection | A batch's wait for its rows |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| Cold start | 3.0 | 48 | 155 | 511 | 769 | 15 | 32, 11, 32, 2 | 6 |
+| Move of orders | 6.0 | 51 | 81 | 111 | 162 | 18 | 17, 10, 27, 0 | 6 |
+| Its flip | 2.7 | 76 | 324 | 441 | 603 | 19 | 31, 12, 50, 20 | 8 |
+| Move of inventory | 5.6 | 368 | 542 | 679 | 881 | 21 | 51, 16, 109, 185 | 31 |
+| Its flip | 2.7 | 624 | 739 | 846 | 1,033 | 21 | 50, 21, 104, 392 | 31 |
+| Move of billing, and its flip | 8.3 | 833-1,296 | 1,046-1,535 | 1,166-1,700 | 1,875 | 21 | 55, 14, 113, 611-935 | 27-32 |
+| Reversal, flip and finishes | 7.0 | 1,612-1,935 | 1,728-2,066 | 1,818-2,178 | 2,427 | 21 | 51, 20, 115, 1,259-1,766 | 25-39 |
+| Split, and catching up | 23.7 | 477 | 1,522 | 1,840 | 2,089 | 21 | 36, 12, 81, 602 | 21 |
+
+Once split, the cores spent 43% of their time computing, 15% in other system calls, 7% in the network stack, 2% waiting for the disk, and **a third idle**.
+
+**What stands in the way is still the queue.** The wait for the rows grows fivefold at the first flip, when an amendment becomes a commit in two stores, and the rate tips over with a third of the machine idle.
+A batch's own steps also take two to three times what they do at a light load, so every hop under the row's lock is slow. In a trace of a router on a busy machine, a batch's answers woke some thirty sessions at once, just when a guest had the row. That a guest waits behind those is a guess.
+
+Two things have not been tried: a guest's statements ahead of that crowd, and shorter pacing now that [it works](day-costs.md). With no amendments the older build held 5,000 a second.
+
+A day in which half of the orders lock their stock is no better. At 300 a second, on a host that withheld 2-28% of the time, 486-1,605 orders failed, against 180-1,215 at 6b39bc26. The new build's runs had the worse host, so a loss is neither shown nor ruled out.
