@@ -21,3 +21,4 @@
 
 **What is left.** A domain that a cast, a function or a variable gives a `record` is still its base type there.
 A variable with the name of a system column, an `ON CONFLICT` column or an `OUT` column in `FROM` is served, where PostgreSQL calls it ambiguous.
+The expected failures are `sql/spanning-record-loses-a-casts-domain.py` and `sql/spanning-code-serves-an-ambiguous-name.py`, with one case each.
