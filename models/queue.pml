@@ -3,7 +3,7 @@
  *
  * There is one row, which is in the store that decides, and there are two sequences. The rows that take their ids are in
  * another store, where they show when a batch's prepared participant is finished. A member is shown its ids under a ticket, or
- * leaves them to its batch. A batch has one member. A foreigner locks the row without asking, draws, and commits.
+ * leaves them to its batch, which draws anew unless a ticket of the member's own still holds. A batch has one member. A foreigner locks the row without asking, draws, and commits.
  * The queue's waits have bounds, so here it never waits for a ticket: any later draw may pass it.
  *
  * Left out: reads, holders, several rows and failed batches, which the queue's own simulation has; and a foreigner's place
@@ -13,6 +13,7 @@
  * BROKEN_NO_NEWS        a version that one batch has found changed does not stop the others
  * BROKEN_NO_PASS        a ticket is neither waited for nor passed
  * BROKEN_DRAWS_APART    a ticket draws from the second sequence when it needs to, and not with the first
+ * BROKEN_KEEPS_IDS      a member keeps the ids of a ticket that it has given up
  * BROKEN_DECIDE_ORDER   a batch does not wait for its turn
  * BROKEN_FINISH_ORDER   a batch finishes without regard to those decided before it
  */
@@ -55,6 +56,12 @@ active [MEMBERS] proctype member() {
 #endif
        ; draw(1) };
        atomic { place = started; started++ }
+    :: atomic { stamped(); ticketed[_pid] = true; draw(0); draw(1) }; /* its own, which it gives up; else it is as above */
+       atomic { stamped(); ticketed[_pid] = false; passed[_pid] = false;
+#ifndef BROKEN_KEEPS_IDS
+           draw(0); draw(1);
+#endif
+           place = started; started++ }
     :: atomic { stamped(); draw(0); draw(1); place = started; started++ }
     fi;
     atomic { /* its turn */

@@ -20,6 +20,7 @@ import (
 	"cleave/internal/commit/deadlock"
 	"cleave/internal/store"
 	"cleave/internal/store/indexstep"
+	"cleave/internal/store/rolling"
 )
 
 const stepTimeout = 2 * time.Second
@@ -43,7 +44,7 @@ func New(c *config.Cluster, stores *store.Set) *Coordinator {
 		co.peers = append(co.peers, peer.Name)
 	}
 	co.RPC = rpc.NewServer(c, co.reaches)
-	co.RPC.Handle(deadlock.Method, deadlock.NewDetector(stores).Handle)
+	co.RPC.HandleAnyFormat(deadlock.Method, deadlock.NewDetector(stores).Handle)
 	co.RPC.Handle(store.ExtendMethod, stores.Extend)
 	return co
 }
@@ -72,6 +73,9 @@ func (c *Coordinator) Run(ctx context.Context, addr string) error {
 	})
 	jobs.Go(func() {
 		c.repeat(ctx, c.stores.First(), "compare the schemas", (&driftSurveyor{stores: c.stores}).step)
+	})
+	jobs.Go(func() {
+		c.repeat(ctx, c.stores.First(), "end the upgrade", (&rolling.Finisher{Stores: c.stores}).Step)
 	})
 	jobs.Wait()
 	return nil

@@ -73,6 +73,10 @@ const originLock = `locktype = 'advisory' AND classid = $1 AND objsubid = 2 AND 
 // inGroups lists the backends that hold a fence's lock. After a procedure that commits, an idle one does until its router says otherwise.
 const inGroups = `SELECT pid FROM locks WHERE locktype = 'advisory' AND classid = 1668050481 AND objsubid = 2 AND granted`
 
+// beforeFlips lists the backends that a flip waits for. No lock shows that wait, since it would hold up the group's other writers.
+const beforeFlips = `SELECT l.pid FROM cleave.imminent JOIN cleave.authority USING (group_id, epoch), LATERAL (
+	` + inGroups + ` AND objid = group_id::oid UNION SELECT pid FROM cleave.lockers(group_id)) l WHERE l.pid IS NOT NULL`
+
 // callRoll also removes the leases of silent routers, which spares the next announcement the wait for them.
 func (r *reaper) callRoll(ctx context.Context, g *store.Grant) error {
 	start := time.Now()
@@ -82,7 +86,7 @@ func (r *reaper) callRoll(ctx context.Context, g *store.Grant) error {
 	}
 	for _, l := range r.roster.observe(g, leases, start, time.Now()) {
 		r.nextSweep = time.Time{}
-		if err := g.Revoke(ctx, l); err != nil {
+		if err := g.Revoke(ctx, l, g.State.LeaseWait()); err != nil {
 			return err
 		}
 		r.roster.forget(l)
@@ -102,7 +106,8 @@ func (r *reaper) endTransactions(ctx context.Context, g *store.Grant, origin uin
 			SELECT pid FROM locks WHERE `+originLock+` AND objid = $2
 			INTERSECT (SELECT pid FROM pg_stat_activity WHERE xact_start IS NOT NULL UNION `+inGroups+`)),
 		doomed AS MATERIALIZED (
-			SELECT pid FROM open WHERE $3 OR EXISTS (SELECT FROM locks WHERE NOT granted AND pg_blocking_pids(pid) && ARRAY(TABLE open)))
+			SELECT pid FROM open WHERE $3 OR EXISTS (SELECT FROM locks WHERE NOT granted AND pg_blocking_pids(pid) && ARRAY(TABLE open))
+				OR ARRAY(`+beforeFlips+`) && ARRAY(TABLE open))
 		SELECT pid FROM doomed WHERE CASE WHEN (SELECT wait_event FROM pg_stat_get_activity(doomed.pid)) IS DISTINCT FROM 'SyncRep'
 			THEN pg_terminate_backend(pid) END`, xact.OriginLockClass, origin, r.heldUp != nil && r.heldUp(ctx))
 	pids, err := pgx.CollectRows(rows, pgx.RowTo[int32])

@@ -15,8 +15,9 @@ import (
 type roster struct {
 	mu      sync.Mutex
 	primary *store.Primary
-	since   time.Time // of the present run of leases
-	at      time.Time // when the last reading began
+	since   time.Time     // of the present run of leases
+	at      time.Time     // when the last reading began
+	limit   time.Duration // of silence
 	heard   map[xact.Origin]sighting
 }
 
@@ -34,6 +35,7 @@ const forgivenBreaks = 2
 func (r *roster) observe(g *store.Grant, leases []store.RouterLease, start, end time.Time) (silent []store.RouterLease) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
+	r.limit = timing.SilenceLimit - store.LeaseWait + g.State.LeaseWait()
 	if !g.Since.Equal(r.since) {
 		old, earliest := r.heard, end
 		samePrimary := g.Primary == r.primary
@@ -59,7 +61,7 @@ func (r *roster) observe(g *store.Grant, leases []store.RouterLease, start, end 
 		}
 	}
 	for _, s := range r.heard {
-		if start.Sub(s.at) > timing.SilenceLimit {
+		if start.Sub(s.at) > r.limit {
 			silent = append(silent, s.RouterLease)
 		}
 	}
@@ -78,5 +80,5 @@ func (r *roster) gone(origin xact.Origin, active time.Time) bool {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	s, ok := r.heard[origin]
-	return r.at.After(active) && (!ok || r.at.Sub(s.at) > timing.SilenceLimit)
+	return r.at.After(active) && (!ok || r.at.Sub(s.at) > r.limit)
 }

@@ -60,6 +60,8 @@ type peerReport struct {
 	Offer    uint32             `json:"offer,omitempty"`    // see supervisor.offer
 	Secrets  string             `json:"secrets"`            // the fingerprint of those in force
 	Released bool               `json:"released,omitempty"` // its cluster file names only stores
+	Patient  bool               `json:"patient"`            // it waits long leases out before it serves, which format 11 did not
+	LameDisk bool               `json:"lame_disk,omitempty"`
 	Run      string             `json:"run"`
 	Farewell *election.Farewell `json:"farewell,omitempty"` // for the peer that asks
 
@@ -142,7 +144,8 @@ func (s *supervisor) report() peerReport {
 	case r.Role == Joining && s.agent.trouble != nil:
 		r.Detail = s.agent.trouble.Error()
 	}
-	return peerReport{Report: r, Members: members(s.store), Election: e, Offer: s.offer(e), Secrets: s.cluster.Secrets().Fingerprint(), Released: s.cluster.HasOnlyStores()}
+	return peerReport{Patient: true, LameDisk: s.agent.process != nil && s.agent.process.State().LameDisk(),
+		Report: r, Members: members(s.store), Election: e, Offer: s.offer(e), Secrets: s.cluster.Secrets().Fingerprint(), Released: s.cluster.HasOnlyStores()}
 }
 
 // handOver stops the primary cleanly, so that its standbys have equal logs and the named one wins the next election.

@@ -131,7 +131,9 @@ type renewer struct {
 	*Store
 	conn       *pgx.Conn
 	routine    bool      // nobody has asked for the next renewal
-	told       int64     // the version that the lease's row acknowledges, or 0 if that holds anything
+	renewed    bool      // on this connection
+	holdsAt    int64     // the version that its last own write has acknowledged, if that held anything; otherwise -1
+	reached    time.Time // when it last made sure of its way to the primary
 	unextended time.Time // when a coordinator last failed to extend it
 }
 
@@ -195,14 +197,14 @@ func (s *Store) renewOn(ctx context.Context, search *search) error {
 }
 
 func (s *renewer) nextGrant(ctx context.Context, node *pgxpool.Config, started time.Time, idle bool) (*Grant, error) {
-	if last := s.Last(); s.routine && !idle && last.node == node {
-		if next := s.extend(ctx, last); next != nil {
-			return next, nil
-		}
-	}
 	first, err := s.awaitFirst(ctx)
 	if err != nil {
 		return nil, err
+	}
+	if last := s.Last(); last != nil && last.node == node && last.started.Equal(started) {
+		if next := s.extend(ctx, last, idle); next != nil {
+			return next, s.requireOnRoll(ctx, first, next.State)
+		}
 	}
 	next := &Grant{sent: time.Now(), givenUp: idle, idle: idle}
 	if next.State, err = s.renew(ctx, node, started, !idle); err != nil {
@@ -288,8 +290,8 @@ func (s *renewer) renew(ctx context.Context, node *pgxpool.Config, started time.
 		router = new(s.router.ID())
 		seen, held = s.router.Ack(s.Store)
 	}
-	if s.told = seen; len(held) > 0 {
-		s.told = 0
+	if s.renewed, s.holdsAt = true, -1; len(held) > 0 {
+		s.holdsAt = seen
 	}
 	known := &State{}
 	if g := s.Last(); g != nil && g.node == node && g.started.Equal(started) {
@@ -318,7 +320,7 @@ func (s *Store) publish(ctx context.Context, node *pgxpool.Config, started time.
 	if last.Valid() && last.node != node && last.started.Equal(started) {
 		return errStandby // the primary, under a second address
 	}
-	next.Since = time.Now()
+	next.Since, next.lasts = time.Now(), next.State.length()
 	if last != nil && last.node == node && last.started.Equal(started) && last.ctx.Err() == nil {
 		if next.Primary = last.Primary; last.Valid() {
 			next.Since = last.Since

@@ -2,6 +2,7 @@ package store
 
 import (
 	"context"
+	"math/rand/v2"
 	"slices"
 	"strings"
 	"sync"
@@ -11,6 +12,7 @@ import (
 	"github.com/jackc/pgx/v5/pgxpool"
 
 	"cleave/internal/base/config"
+	"cleave/internal/base/sleep"
 )
 
 // When a store is slow, all its routers find their connections busy at once. A login for each would make it slower, and so call for more.
@@ -23,6 +25,7 @@ const FewRouters = 8
 
 const (
 	patienceEach = 600 * time.Microsecond // for each further router
+	staggerEach  = 10 * time.Millisecond
 	longestRest  = time.Second
 	urgentRest   = 200 * time.Millisecond // all that have a connection may be waiting for such work
 )
@@ -64,6 +67,11 @@ func (p *LoginPace) Begin() (end func(ok bool)) {
 
 // Peers is how many routers log in as this process does. A coordinator works for them all, and has none.
 func (s *Store) Peers() int { return s.peers }
+
+// Stagger waits before costly work that all routers come to at one moment, and that nobody is waiting for. It is false if ctx has ended.
+func (s *Store) Stagger(ctx context.Context) bool {
+	return s.peers <= FewRouters || sleep.For(ctx, rand.N(min(time.Duration(s.peers)*staggerEach, longestRest))) //nolint:gosec // they need only be spread
+}
 
 func peersOf(c *config.Cluster, router Router) int {
 	isThis := func(r config.Router) bool { return strings.HasPrefix(router.ID(), r.Name+"/") }

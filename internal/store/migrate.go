@@ -4,7 +4,9 @@ import (
 	"context"
 	"fmt"
 	"regexp"
+	"slices"
 	"strings"
+	"sync"
 
 	"github.com/jackc/pgx/v5"
 	pg_query "github.com/pganalyze/pg_query_go/v6"
@@ -30,23 +32,53 @@ const (
 		END $$`
 )
 
-// migrate brings the cleave schema from an older format to this one. In order, it runs
+// migrate brings the cleave schema from an older format to this one, while nothing else uses it.
+func migrate(ctx context.Context, tx pgx.Tx) error {
+	return changeSchema(ctx, tx, fmt.Sprintf(`UPDATE cleave.meta SET format = %d; SELECT cleave.regenerate()`, Format))
+}
+
+// MigrateInUse gives a store this format's tables and functions, unless it has them. It keeps its format's number and its generated code.
+func MigrateInUse(ctx context.Context, tx pgx.Tx) error {
+	if to, _, err := upgradeOf(ctx, tx.Conn()); err != nil || to >= Format {
+		return err
+	}
+	return changeSchema(ctx, tx, fmt.Sprintf(`DELETE FROM cleave.upgrade; INSERT INTO cleave.upgrade VALUES (%d)`, Format))
+}
+
+// upgradeOf reads cleave.upgrade. To is 0 if there is none under way.
+func upgradeOf(ctx context.Context, conn *pgx.Conn) (to int, admitted bool, err error) {
+	var known bool
+	if err = conn.QueryRow(ctx, `SELECT to_regclass('cleave.upgrade') IS NOT NULL`).Scan(&known); known {
+		err = conn.QueryRow(ctx, `SELECT coalesce(max(format), 0), bool_or(admitted) IS TRUE FROM cleave.upgrade`).Scan(&to, &admitted)
+	}
+	return to, admitted, err
+}
+
+// changeSchema runs, in order:
 //
 //   - each later format's files migrations/NNNN/*.sql, which change tables and drop what cannot be replaced;
 //   - the schema's statements that define code;
 //   - the files migrations/NNNN/*.after.sql, which may use that code;
-//   - cleave.regenerate.
-func migrate(ctx context.Context, tx pgx.Tx) error {
+//   - last.
+func changeSchema(ctx context.Context, tx pgx.Tx, last string) error {
+	code, err := schemaCode()
+	if err != nil {
+		return err
+	}
 	var from int
 	var watched bool
 	if err := tx.QueryRow(ctx, `SELECT format, cleave.is_watched() FROM cleave.meta`).Scan(&from, &watched); err != nil || from >= Format {
+		return err
+	}
+	begun, _, err := upgradeOf(ctx, tx.Conn())
+	if err != nil {
 		return err
 	}
 	steps, after := []script{{"keep the application's event triggers quiet", spareEventTriggers}}, []script(nil)
 	if watched {
 		steps = append(steps, script{"set the event triggers aside", unwatchSQL})
 	}
-	for format := from + 1; format <= Format; format++ {
+	for format := max(from, begun) + 1; format <= Format; format++ {
 		for _, s := range readScripts(fmt.Sprintf("migrations/%04d/*.sql", format)) {
 			if strings.HasSuffix(s.name, ".after.sql") {
 				after = append(after, s)
@@ -55,20 +87,33 @@ func migrate(ctx context.Context, tx pgx.Tx) error {
 			}
 		}
 	}
-	for _, s := range readScripts(schemaPattern) {
-		code, err := codeOf(s.sql)
-		if err != nil {
-			return fmt.Errorf("%s: %w", s.name, err)
-		}
-		steps = append(steps, script{s.name, code})
-	}
-	steps = append(steps, after...)
-	steps = append(steps, script{"regenerate", fmt.Sprintf(`UPDATE cleave.meta SET format = %d; SELECT cleave.regenerate()`, Format)})
+	steps = slices.Concat(steps, code, after, []script{{"end the migration", last}})
 	if watched {
 		steps = append(steps, script{"restore the event triggers", rewatchSQL})
 	}
 	return run(ctx, tx, steps)
 }
+
+// schemaCode returns codeOf each schema file.
+var schemaCode = sync.OnceValues(func() (all []script, _ error) {
+	for _, s := range readScripts(schemaPattern) {
+		code, err := codeOf(s.sql)
+		if err != nil {
+			return nil, fmt.Errorf("%s: %w", s.name, err)
+		}
+		all = append(all, script{s.name, code})
+	}
+	return all, nil
+})
+
+// replaceViewSQL leaves a view alone unless it differs, since replacing it shuts out its readers.
+const replaceViewSQL = `DO $replace$ BEGIN
+	CREATE VIEW cleave.draft %[2]s;
+	IF pg_get_viewdef('cleave.draft'::regclass) IS DISTINCT FROM pg_get_viewdef(to_regclass('%[1]s')) THEN
+		CREATE OR REPLACE VIEW %[1]s %[2]s;
+	END IF;
+	DROP VIEW cleave.draft;
+END $replace$`
 
 var create = regexp.MustCompile(`(?m)^CREATE (OR REPLACE )?`)
 
@@ -86,7 +131,11 @@ func codeOf(sql string) (string, error) {
 			text = text[:raw.StmtLen]
 		}
 		switch raw.Stmt.Node.(type) {
-		case *pg_query.Node_CreateFunctionStmt, *pg_query.Node_ViewStmt:
+		case *pg_query.Node_ViewStmt:
+			name := "cleave." + raw.Stmt.GetViewStmt().View.Relname
+			_, query, _ := strings.Cut(text, " VIEW "+name)
+			text = fmt.Sprintf(replaceViewSQL, name, query)
+		case *pg_query.Node_CreateFunctionStmt:
 			if at := create.FindStringIndex(text); at != nil {
 				text = "CREATE OR REPLACE " + text[at[1]:]
 			}

@@ -44,6 +44,10 @@ func keepAsReleased(t *testing.T) {
 	require.NoError(t, os.WriteFile(releasedPath(Format), packed.Bytes(), 0o644))
 }
 
+func metaOf(format int) script {
+	return script{"meta", fmt.Sprintf(`INSERT INTO cleave.meta (format, store, token, first, seeded) VALUES (%d, 's', 't', true, true)`, format)}
+}
+
 // installed makes a store of a format and migrates it, and returns its objects and the tables that have rows.
 func installed(t *testing.T, server *pgtest.Server, user string, format int, schema []script) map[string]string {
 	ctx := t.Context()
@@ -53,8 +57,7 @@ func installed(t *testing.T, server *pgtest.Server, user string, format int, sch
 		require.NoError(t, err)
 	}
 	conn := pgtest.Connect(t, server.DSN+"&dbname=store&application_name=cleave&search_path=pg_catalog,pg_temp&user="+user)
-	meta := script{"meta", fmt.Sprintf(`INSERT INTO cleave.meta (format, store, token, first, seeded) VALUES (%d, 's', 't', true, true)`, format)}
-	require.NoError(t, pgx.BeginFunc(ctx, conn, func(tx pgx.Tx) error { return run(ctx, tx, append(schema, meta)) }))
+	require.NoError(t, pgx.BeginFunc(ctx, conn, func(tx pgx.Tx) error { return run(ctx, tx, append(schema, metaOf(format))) }))
 	require.NoError(t, pgx.BeginFunc(ctx, conn, func(tx pgx.Tx) error { return migrate(ctx, tx) }))
 
 	objects := pgtest.OwnObjects(t, conn)

@@ -16,7 +16,7 @@ func ownSettings() map[string]string {
 		"default_transaction_isolation": "read committed", "default_transaction_read_only": "off",
 		"statement_timeout": "0", "lock_timeout": "0", "idle_in_transaction_session_timeout": "0", "idle_session_timeout": "0",
 		"standard_conforming_strings": "on", "array_nulls": "on", "transform_null_equals": "off", "quote_all_identifiers": "off",
-		"exit_on_error": "off", "bytea_output": "hex",
+		"exit_on_error": "off", "bytea_output": "hex", "cleave.format": strconv.Itoa(Format),
 
 		"client_min_messages": "notice",              // a commit that is not replicated says so in a warning
 		"search_path":         "pg_catalog, pg_temp", // or a function in public could take a built-in one's place, and run as a superuser

@@ -101,7 +101,7 @@ func (s *Store) giveUpLease(conn *pgx.Conn, idle bool) {
 	defer cancel()
 	var beat int64 // or a request that the network holds up could end a later lease
 	if s.router != nil && conn.QueryRow(ctx, `SELECT beat FROM cleave.leases WHERE router = $1`, s.router.ID()).Scan(&beat) == nil {
-		_, _ = conn.Exec(ctx, revokeSQL, s.router.ID(), beat)
+		_, _ = conn.Exec(ctx, revokeSQL, s.router.ID(), beat, true) // even a long one has been given up
 	}
 }
 

@@ -8,6 +8,8 @@ import (
 	"time"
 
 	"github.com/jackc/pgx/v5"
+
+	"cleave/internal/base/timing"
 )
 
 // RouterLease is a router's row in a store.
@@ -30,11 +32,11 @@ func (p *Primary) Leases(ctx context.Context) ([]RouterLease, error) {
 	return pgx.CollectRows(rows, pgx.RowToStructByPos[RouterLease])
 }
 
-const revokeSQL = `DELETE FROM cleave.leases WHERE router = $1 AND beat = $2`
+const revokeSQL = `DELETE FROM cleave.leases WHERE router = $1 AND beat = $2 AND ($3 OR NOT EXISTS (SELECT FROM cleave.long_leases))`
 
-// Revoke removes a lease unless it has been renewed. The caller must have seen it stand still for LeaseWait.
-func (p *Primary) Revoke(ctx context.Context, l RouterLease) error {
-	_, err := p.Pool.Exec(ctx, revokeSQL, l.Router, l.Beat)
+// Revoke removes a lease unless it has been renewed. The caller must have seen it stand still for waited, which is State.LeaseWait.
+func (p *Primary) Revoke(ctx context.Context, l RouterLease, waited time.Duration) error {
+	_, err := p.Pool.Exec(ctx, revokeSQL, l.Router, l.Beat, waited >= timing.LongLeaseWait)
 	return err
 }
 
@@ -73,9 +75,9 @@ func (p *Primary) AwaitRouters(ctx context.Context, ready func(RouterLease) bool
 			waiting = append(waiting, l.Router)
 			if seen, ok := lastMoved[l.Router]; !ok || seen.beat != l.Beat {
 				lastMoved[l.Router] = sighting{l.Beat, time.Now()}
-			} else if time.Since(seen.at) > LeaseWait {
+			} else if wait := p.Store.Last().State.LeaseWait(); time.Since(seen.at) > wait {
 				delete(lastMoved, l.Router)
-				if err := p.Revoke(ctx, l); err != nil {
+				if err := p.Revoke(ctx, l, wait); err != nil {
 					return err
 				}
 			}

@@ -82,6 +82,13 @@ type State struct {
 	// A direct client's commit can show before it is, and in an external store so can one that gets a signal.
 	Replicated string `json:"replicated"`
 
+	// LongLease is nil unless some lease may be long, and true if the one that has come with this state is.
+	LongLease *bool `json:"long_lease"`
+
+	// Upgrading says that processes of an older format may be at work, so nothing may be done that they would not follow.
+	// The first store's holds for the cluster.
+	Upgrading bool `json:"upgrading"`
+
 	Altered    *Altered             `json:"altered"` // in the first store
 	Stamp      string               `json:"stamp"`
 	Roll       map[string]Enrolment `json:"roll"`       // in the first store, by name

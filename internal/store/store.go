@@ -169,13 +169,14 @@ type Grant struct {
 	Connections int
 
 	sent    time.Time
+	lasts   time.Duration
 	givenUp bool
 	idle    bool // it was given up because the router has no work, and not because it does not use the store
 }
 
 // Valid says whether the lease still runs.
 func (g *Grant) Valid() bool {
-	return g != nil && !g.givenUp && time.Since(g.sent) < Lease && g.ctx.Err() == nil
+	return g != nil && !g.givenUp && time.Since(g.sent) < g.lasts && g.ctx.Err() == nil
 }
 
 // Last returns the latest grant, which may have run out, or nil before the first.

@@ -80,21 +80,31 @@ func TestALaterFormatIsUsedOnlyWhileItServesThisOne(t *testing.T) {
 	later, err := g.Connect(t.Context())
 	require.NoError(t, err)
 	defer later.Close(t.Context())
-	_, err = later.Exec(t.Context(), `DO $$ BEGIN
-		ALTER TABLE cleave.meta ADD serves_from int;
-		UPDATE cleave.meta SET serves_from = format, format = format + 1;
-		EXECUTE replace(pg_get_functiondef('cleave.renew'::regproc), 'reads <> (SELECT format', 'reads < (SELECT serves_from');
-	END $$`)
+	_, err = later.Exec(t.Context(), `INSERT INTO cleave.upgrade SELECT format + 1, true FROM cleave.meta`)
 	require.NoError(t, err)
 	_, err = g.Store.Refresh(t.Context())
 	require.NoError(t, err, "a process that runs goes on")
 	_, err = renew()
 	require.NoError(t, err, "and one can start")
 
-	_, err = later.Exec(t.Context(), `UPDATE cleave.meta SET serves_from = format`)
+	_, err = later.Exec(t.Context(), `UPDATE cleave.meta SET format = format + 1`)
 	require.NoError(t, err)
 	_, err = renew()
 	require.ErrorContains(t, err, "use the cleave that upgraded it")
+}
+
+func TestALongLeaseIsOutwaited(t *testing.T) {
+	set, err := store.Open(pgtest.Cluster(t, "shared"), nil)
+	require.NoError(t, err)
+	t.Cleanup(set.Close)
+	pool, err := set.First().Pool(t.Context())
+	require.NoError(t, err)
+	_, err = pool.Exec(t.Context(), `INSERT INTO cleave.long_leases VALUES (true)`)
+	require.NoError(t, err)
+	g, err := set.First().Refresh(t.Context())
+	require.NoError(t, err)
+	require.NoError(t, set.First().OutwaitLeases(t.Context()))
+	require.False(t, g.Valid())
 }
 
 func TestReorderedStoresAreRefused(t *testing.T) {

@@ -15,9 +15,12 @@ import (
 	"github.com/jackc/pgx/v5/pgxpool"
 	"golang.org/x/sync/errgroup"
 
+	"cleave/internal/base/format"
 	"cleave/internal/base/sleep"
 	"cleave/internal/pg/sqlstate"
 )
+
+const servesFrom = format.ServesFrom
 
 // Outdated yields a value whenever a store is found to have an older format. It gives no grant until it is upgraded.
 func (set *Set) Outdated() <-chan struct{} { return set.outdated }
@@ -30,6 +33,12 @@ func (set *Set) Refusal() error {
 		}
 	}
 	return nil
+}
+
+// Upgrading says whether processes of an older format may be at work.
+func (set *Set) Upgrading() bool {
+	g := set.First().Last()
+	return g == nil || g.State.Upgrading
 }
 
 // Visit calls work on the store's primary with no lease, which a store of an older format cannot give. The node may have
@@ -71,11 +80,12 @@ func (s *Store) reach(ctx context.Context, node *pgxpool.Config) (*Primary, int,
 	return p, format, err
 }
 
-// Upgrade brings every store to this format, unless a router or coordinator of an older one is at work. Settle must end the
-// transactions that cleave has prepared in a store, whose locks would be in the way.
+// Upgrade brings every store to this format. InUse comes first, and does that for those whose old processes can go on meanwhile.
+// The rest wait until no router or coordinator of an older format is at work. Settle must end the transactions that cleave has
+// prepared in such a store, whose locks would be in the way.
 //
-// Once the first store is upgraded, the old version cannot start. So that waits until a trial has passed in every other.
-func (set *Set) Upgrade(ctx context.Context, settle func(*Primary) error) error {
+// Once the first store is upgraded so, the old version cannot start. So that waits until a trial has passed in every other.
+func (set *Set) Upgrade(ctx context.Context, inUse func() error, settle func(*Primary) error) error {
 	return set.First().Visit(ctx, func(first *Primary, format int) error {
 		turn, err := first.Connect(ctx)
 		if err != nil {
@@ -88,7 +98,11 @@ func (set *Set) Upgrade(ctx context.Context, settle func(*Primary) error) error 
 		if err != nil || !mine {
 			return err
 		}
-		if format < Format {
+		if format >= servesFrom {
+			if err := inUse(); err != nil {
+				return err
+			}
+		} else if format < Format {
 			if err := first.requireUnused(ctx, format); err != nil { // every router has a lease there
 				return err
 			}

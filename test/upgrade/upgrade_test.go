@@ -125,6 +125,65 @@ func TestReleasedClusterIsUpgradedInMidMove(t *testing.T) {
 			upgradeInMidMove(t, format, clustertest.BuildRelease(t, release), options, wanted)
 		})
 	}
+	t.Run(clustertest.ReleaseOfFormat11, func(t *testing.T) {
+		t.Parallel()
+		upgradeBesideOldRouters(t, clustertest.BuildRelease(t, clustertest.ReleaseOfFormat11), options, wanted)
+	})
+}
+
+func assertObjects(t *testing.T, c *clustertest.Cluster, wanted map[string][]string) {
+	for store := range wanted {
+		found := ownObjects(t, c, store)
+		assert.Empty(t, without(wanted[store], found), "missing in store %s", store)
+		// Early releases gave a key's stand-in to every store, and not only to those of its move.
+		assert.Empty(t, without(found, slices.Concat(slices.Collect(maps.Values(wanted))...)), "left over in store %s", store)
+	}
+}
+
+// upgradeBesideOldRouters is upgradeInMidMove for the format that this one still serves. test/e2e does it under load.
+func upgradeBesideOldRouters(t *testing.T, release func() string, options clustertest.Options, wanted map[string][]string) {
+	ctx := t.Context()
+	c := clustertest.StartWith(t, release(), options.Stores, options.Routers)
+	beginMoves(t, c)
+	await := func(sql string, sum int) {
+		require.Eventually(t, func() bool { return count(t, c, sql) == sum }, clustertest.Timeout, time.Second, sql)
+	}
+
+	t.Log("a decided transaction is left in doubt, with no old coordinator")
+	for _, name := range c.Dev.Names(config.RoleCoordinator) {
+		c.Kill(name)
+	}
+	c.Kill("router-3")
+	trap, conn := c.Arm("commit/decided", clustertest.Kill), c.Connect(0)
+	require.Error(t, buy(ctx, conn, 3))
+	trap.Wait()
+
+	t.Log("a new coordinator upgrades the stores, and the old router goes on")
+	c.Dev.Binary = clustertest.Binary(t)
+	old := c.Connect(1)
+	require.NoError(t, c.Dev.Start("coordinator-1"))
+	await(`SELECT count(to_regclass('cleave.upgrade'))`, 3)
+	await(`SELECT count(*) FROM cleave.upgrade WHERE admitted`, 3)
+	require.NoError(t, buy(ctx, old, 4))
+	requireBuyers(t, old, 1, 2, 3, 4)
+
+	t.Log("once it has been silent, the upgrade ends, and it is refused")
+	c.Pause("router-2")
+	for _, name := range c.Dev.Names(config.RoleMover) {
+		c.Kill(name)
+	}
+	await(`SELECT count(*) FROM cleave.upgrade`, 0)
+	assertObjects(t, c, wanted)
+	c.Resume("router-2")
+	require.Error(t, buy(ctx, old, 5))
+
+	c.Kill("router-2")
+	c.Heal()
+	require.Eventually(t, func() bool { _, err := c.Try("status", "--check"); return err == nil }, clustertest.Timeout, 250*time.Millisecond)
+	for _, command := range []string{"flip billing", "reverse orders", "finish billing"} {
+		c.Run(strings.Fields(command)...)
+	}
+	requireBuyers(t, c.Connect(1), 1, 2, 3, 4)
 }
 
 // upgradeInMidMove expects each store to end up with the wanted objects, which are those of a fresh cluster.
@@ -177,12 +236,7 @@ func upgradeInMidMove(t *testing.T, format int, release func() string, options c
 	_, err = pgx.Connect(ctx, c.DSN(1))
 	require.ErrorContains(t, err, fmt.Sprint("this cleave reads format ", format))
 	require.Zero(t, count(t, c, `SELECT count(*) FROM cleave.leases WHERE router ^@ 'router-2'`))
-	for _, store := range options.Stores {
-		found := ownObjects(t, c, store)
-		assert.Empty(t, without(wanted[store], found), "missing in store %s", store)
-		// The release gave a key's stand-in to every store, and not only to those of its move.
-		assert.Empty(t, without(found, slices.Concat(slices.Collect(maps.Values(wanted))...)), "left over in store %s", store)
-	}
+	assertObjects(t, c, wanted)
 
 	t.Log("the release's placeholders have the new guards")
 	for _, read := range [][2]string{

@@ -32,7 +32,7 @@ func Hit(point string) {
 	}
 	armed := File(dir, point)
 	action, err := os.ReadFile(armed)
-	if err != nil {
+	if err != nil || len(action) == 0 { // its test may be about to write "pause"
 		return
 	}
 	woken := make(chan os.Signal, 1)

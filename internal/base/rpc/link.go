@@ -10,10 +10,14 @@ import (
 	"sync"
 
 	"cleave/internal/base/config"
+	"cleave/internal/base/format"
 )
 
 // protocol is offered in the TLS handshake, and ends with the version of the frames.
 const protocol = "cleave-rpc/1"
+
+// ofFormat ends a method's name, so a message is never read by a version that might take it to mean something else.
+var ofFormat = fmt.Sprint("@", format.Present)
 
 // MaxMessage is the size of the largest request or reply.
 const MaxMessage = 64 << 20
@@ -22,7 +26,7 @@ const MaxMessage = 64 << 20
 const headerSize = 13
 
 const (
-	kindPing    = 'P' // names a store on each line; the answer holds a byte for each: 1 if the server reaches it
+	kindPing    = 'P' // names a store on each line; the answer holds a byte for each: 0 unless the server reaches it, and then its format
 	kindCall    = 'C' // the method's name, a zero, the request
 	kindReply   = 'R'
 	kindPgError = 'G' // as JSON

@@ -15,6 +15,7 @@ import (
 	"github.com/jackc/pgx/v5/pgconn"
 
 	"cleave/internal/base/config"
+	"cleave/internal/base/format"
 	"cleave/internal/base/sleep"
 	"cleave/internal/base/socket"
 )
@@ -43,7 +44,10 @@ func NewServer(c *config.Cluster, reaches func(store string) bool) *Server {
 }
 
 // Handle adds a method. Call it before Serve.
-func (s *Server) Handle(method string, h Handler) { s.handlers[method] = h }
+func (s *Server) Handle(method string, h Handler) { s.handlers[method+ofFormat] = h }
+
+// HandleAnyFormat adds a method for CallAnyFormat.
+func (s *Server) HandleAnyFormat(method string, h Handler) { s.handlers[method] = h }
 
 // Serve answers calls until ctx ends, and closes the listener.
 func (s *Server) Serve(ctx context.Context, listener net.Listener) {
@@ -110,7 +114,7 @@ func (s *Server) work(ctx context.Context, l *link, f frame, spare <-chan frame)
 func (s *Server) reach(asked string) (flags []byte) {
 	for name := range strings.SplitSeq(asked, "\n") {
 		if flags = append(flags, 0); s.reaches(name) {
-			flags[len(flags)-1] = 1
+			flags[len(flags)-1] = format.Present
 		}
 	}
 	return flags

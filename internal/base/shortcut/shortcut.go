@@ -26,12 +26,14 @@ type Set uint32
 const (
 	PlainProgram      Set = 1 << iota // every statement has the general program
 	KeptPlans                         // a store plans an unnamed statement each time that it comes
+	LastingPlans                      // a router drops all its plans with each catalog; no client can turn this off
 	PipelinedReads                    // each of a client's pipelined reads has its own round trip
 	PipelinedWrites                   // and so has each of its writes
 	SharedReads                       // point reads of different sessions do not share a pipeline
 	OptimisticReads                   // a read by key does not ask the store to vouch for its row, in place of the barrier
 	ListedReads                       // a read waits for its barrier, and does not take the listing along
 	InsertsAhead                      // an insert waits for the barrier, even if its transaction has written its parents
+	HeldRows                          // a holder waits for the barrier even to use rows that it has locked or inserted
 	UpdatesAhead                      // an update by key waits for the barrier
 	OptimisticJoins                   // a join by key does not try two passes, in place of a cut; nor can it be tallied
 	Tallies                           // a join takes a cut, and does not compare the stores' counts
@@ -44,16 +46,25 @@ const (
 	CopiedRehearsals                  // an insert is rehearsed, and takes no answer from another transaction's rehearsal
 	Branches                          // a statement that cannot be deferred makes the deferred updates run
 	Guests                            // a holder does not get its row between two batches
+	EarlyIDs                          // hidden ids are drawn only as their batch starts
 	InsertsWithCommit                 // a holder's inserts run at once
 	ReadsWithFlush                    // a read that makes deferred updates run does not go in their pipeline
+	Ceilings                          // an id is shown only after a replicated write, even if it is under a ceiling or a bound
+	ListedWrites                      // a lone write that scans crossed tables begins on a cut, and does not first run between two listings
+	FoundKeys                         // a statement that has found a row for each of its keys has its snapshot checked all the same
+	ShortSchemaMarks                  // the mark of a schema change is left to run out
+	ListedUpdates                     // an update that runs ahead does not take its barrier's listing along
+	DeferredCalls                     // no statement of stored code that spans stores is deferred
+	PostponedInserts                  // such code's inserts do not wait for its updates of hot rows
 
 	All Set = 1<<iota - 1
 )
 
 var names = []string{
-	"plain_program", "kept_plans", "pipelined_reads", "pipelined_writes", "shared_reads", "optimistic_reads", "listed_reads", "inserts_ahead",
-	"updates_ahead", "optimistic_joins", "tallies", "shared_joins", "shared_cuts", "guessed_counts", "straight_triggers", "local_settings", "deferral", "copied_rehearsals", "branches", "guests", "inserts_with_commit",
-	"reads_with_flush",
+	"plain_program", "kept_plans", "lasting_plans", "pipelined_reads", "pipelined_writes", "shared_reads", "optimistic_reads", "listed_reads", "inserts_ahead",
+	"held_rows", "updates_ahead", "optimistic_joins", "tallies", "shared_joins", "shared_cuts", "guessed_counts", "straight_triggers", "local_settings", "deferral", "copied_rehearsals", "branches", "guests", "early_ids", "inserts_with_commit",
+	"reads_with_flush", "ceilings", "listed_writes", "found_keys", "short_schema_marks", "listed_updates",
+	"deferred_calls", "postponed_inserts",
 }
 
 // Has says whether a shortcut is in the set.

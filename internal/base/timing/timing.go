@@ -4,7 +4,7 @@ package timing
 
 import "time"
 
-// Leases. Safety rests on Lease and LeaseWait, and processes of two versions must agree on them. All the other timers
+// Leases. Safety rests on their lengths and waits, and processes of two versions must agree on them. All the other timers
 // decide only when something is tried.
 const (
 	// Lease is how long a replicated write vouches for a primary and for the state read after it, counted from before
@@ -12,6 +12,9 @@ const (
 	Lease = 600 * time.Millisecond
 	// LeaseWait is how long others wait a lease out, which allows for clocks that run unevenly.
 	LeaseWait = Lease + Lease/10
+	// LongLease takes a lease's place while a store's disks are slow. Two renewals fit in it, of four flushes of 450 ms each.
+	LongLease     = 4 * time.Second
+	LongLeaseWait = LongLease + LongLease/10
 	// RenewEvery is the pace of renewals.
 	RenewEvery = Lease / 5
 	// SearchAfter is the silence after which a process turns to a store's other nodes, and a router logs in there.
@@ -54,6 +57,16 @@ const (
 	StallGrace = 2 * RenewEvery
 	// DoubtAfter is how long a prepared participant is left wholly to its router.
 	DoubtAfter = 500 * time.Millisecond
+)
+
+// A lost coordinator, as routers see it. Their hot rows' writers wait for it meanwhile.
+const (
+	// PingEvery is the pace of a router's pings.
+	PingEvery = 100 * time.Millisecond
+	// MostUnanswered is how many it sends in vain.
+	MostUnanswered = 4
+	// LatePings count as one while it is short of CPU.
+	LatePings = 2
 )
 
 // A router that is cut off, as it sees itself.

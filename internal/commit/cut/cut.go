@@ -57,7 +57,8 @@ type Cutter struct {
 
 	moments, lasting chan struct{} // each has room for mostMoments
 	pacer            pacer
-	coordinators     atomic.Pointer[rpc.Client] // nil unless they take its Moments
+	coordinators     atomic.Pointer[rpc.Client] // nil unless they may take its Moments
+	sharesAll        atomic.Bool
 	lent             lent
 
 	mu     sync.Mutex
@@ -81,6 +82,7 @@ func New(stores *store.Set, b *barrier.Barrier) *Cutter {
 	return &Cutter{
 		stores: stores, barrier: b, marker: xact.NewMarker(stores),
 		moments: make(chan struct{}, mostMoments), lasting: make(chan struct{}, mostMoments),
+		pacer: pacer{stores: map[int]history{}},
 		lanes: map[string]*combine.Lane[Moment]{}, queues: map[string][]*reader{},
 	}
 }
@@ -244,12 +246,15 @@ func (c *Cutter) take(readers []*reader) (inTime []bool, err error) {
 	closed, cancel := context.WithTimeout(c.stores.Context(), limit*9/10)
 	defer cancel()
 	brake := slices.ContainsFunc(readers, func(r *reader) bool { return r.brake })
-	if err = gs.freeze(closed, c.barrier, limit, brake, c.pacer.forRouters.Load() && c.pacer.closesSlowly(gs)); err == nil {
+	if err = gs.freeze(closed, c.barrier, limit, brake, len(gs) > 1 && (c.pacer.forRouters.Load() || c.pacer.isBusy(c.keyOf(tables)))); err == nil {
 		inTime = awaitSnapshots(closed, readers)
 	}
 	opening, cancel := context.WithTimeout(c.stores.Context(), 2*longestLimit)
 	defer cancel()
 	err = cmp.Or(err, gs.open(opening, c.marker))
+	if len(gs) > 0 && !gs[0].closed.IsZero() { // no commit has waited for its turns
+		start = gs[0].closed
+	}
 	c.pacer.rest(gs, time.Since(start), err != nil && !errors.Is(err, errMarksChanged))
 	cutSeconds.WithLabelValues(strconv.FormatBool(err == nil)).Observe(time.Since(start).Seconds())
 	return inTime, err

@@ -32,11 +32,11 @@ type gate struct {
 
 	ungated    [][][]byte // the procedures that were writing those tables when it closed
 	metCommits bool
-	closing    time.Duration // how long that took
+	closed     time.Time // when it began to be
 }
 
-// gates are in the order of the cluster file. Cuts close them in that order, so none waits for another in a cycle. Only a coordinator
-// that has found that slow closes them all at once. A cycle with a router's cut then lasts until a lock times out.
+// gates are in the order of the cluster file. A cut takes its turn in their stores in that order, so none waits for another in a cycle.
+// Beside commits, or for many routers, it takes those turns alone, and can then close all the gates at once. Otherwise it shares each, and closes that gate with it.
 type gates []*gate
 
 // plan marks the tables and finds the gates to close. It holds nothing, so a store that is down delays no commit.
@@ -129,27 +129,32 @@ func (gs gates) warm(ctx context.Context, b *barrier.Barrier) {
 	all.Wait()
 }
 
+const (
+	ownTurnSQL    = `SELECT pg_advisory_xact_lock(hashtextextended('cleave cut', 0)); `
+	sharedTurnSQL = `SELECT pg_advisory_xact_lock_shared(hashtextextended('cleave cut', 0)); `
+)
+
 // freeze stops the tables from changing. A gate opens by itself once it has been closed for limit.
 func (gs gates) freeze(ctx context.Context, b *barrier.Barrier, limit time.Duration, brake, atOnce bool) error {
 	// One message, so that the server's timer runs whenever it waits for this process.
 	begin := fmt.Sprintf(`BEGIN; SET LOCAL lock_timeout = %d; SET LOCAL idle_in_transaction_session_timeout = %d; `,
 		limit.Milliseconds()/2, limit.Milliseconds())
-	for _, g := range gs {
-		if brake && len(g.tables) > 0 {
-			if err := g.conn.Conn().PgConn().Exec(ctx, begin+xact.BrakeUngated(g.tables)).Close(); err != nil {
-				return fmt.Errorf("hold back the procedures of store %s: %w", g.store.Name, err)
+	if atOnce || brake {
+		for _, g := range gs {
+			sql := begin + ownTurnSQL
+			if brake && len(g.tables) > 0 {
+				sql += xact.BrakeUngated(g.tables)
+			}
+			if err := g.conn.Conn().PgConn().Exec(ctx, sql).Close(); err != nil {
+				return fmt.Errorf("wait for other cuts and procedures in store %s: %w", g.store.Name, err)
 			}
 		}
 	}
 	var all errgroup.Group
 	for _, g := range gs {
-		opening := begin
-		if brake && len(g.tables) > 0 {
-			opening = ""
-		}
-		if atOnce {
-			all.Go(func() error { return g.close(ctx, opening) })
-		} else if err := g.close(ctx, opening); err != nil {
+		if atOnce || brake {
+			all.Go(func() error { return g.close(ctx, "") })
+		} else if err := g.close(ctx, begin+sharedTurnSQL); err != nil {
 			return err
 		}
 	}
@@ -164,12 +169,13 @@ func (gs gates) freeze(ctx context.Context, b *barrier.Barrier, limit time.Durat
 }
 
 func (g *gate) close(ctx context.Context, begin string) error {
-	statements, start := []string{begin + `LOCK TABLE cleave.gate IN SHARE MODE`}, time.Now()
+	g.closed = time.Now()
+	statements := []string{begin + `LOCK TABLE cleave.gate IN SHARE MODE`}
 	for _, decider := range g.lost {
 		statements = append(statements, xact.ExcludePrepared(decider, g.tables))
 	}
 	results, err := g.conn.Conn().PgConn().Exec(ctx, strings.Join(append(statements, xact.ListUngated(g.tables)), "; ")).ReadAll()
-	if g.closing = time.Since(start); err != nil {
+	if err != nil {
 		return fmt.Errorf("close the gate of store %s: %w", g.store.Name, err)
 	}
 	g.ungated = results[len(results)-1].Rows

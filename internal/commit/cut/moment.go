@@ -29,7 +29,7 @@ const (
 	lastingLimit = store.HoldLimit
 )
 
-const exportSQL = `BEGIN ISOLATION LEVEL REPEATABLE READ; SET LOCAL idle_in_transaction_session_timeout = %d; SELECT pg_export_snapshot()`
+const exportSQL = `BEGIN ISOLATION LEVEL REPEATABLE READ; %s SET LOCAL idle_in_transaction_session_timeout = %d; SELECT pg_export_snapshot()`
 
 // Moment is the snapshots of one cut. They can be imported until the last reader leaves, and for longestLimit at most unless it Lasts.
 type Moment struct {
@@ -56,8 +56,10 @@ type snapshot struct {
 // Import returns the statement that gives a transaction the snapshot of a primary's store, or false if that was taken on another.
 func (m *Moment) Import(on *store.Primary) (string, bool) {
 	e := m.exports.Of(on.Store)
-	return "SET TRANSACTION SNAPSHOT " + literal.Text(e.Name), e.Run == on.Run()
+	return e.importSQL(), e.Run == on.Run()
 }
+
+func (s snapshot) importSQL() string { return "SET TRANSACTION SNAPSHOT " + literal.Text(s.Name) }
 
 // Lasts says whether its readers have seconds to come for their snapshots.
 func (m *Moment) Lasts() bool { return m.lasts }
@@ -139,7 +141,21 @@ func (c *Cutter) export(m *Moment) error {
 			return ErrDisbanded
 		}
 		return m.connect(ctx)
-	}, m.snapshot)
+	}, func(ctx context.Context) error { return m.snapshot(ctx, false) })
+	return m.keep(room, err)
+}
+
+// takeOver exports the snapshots of another process's Moment again, so that they outlast that process.
+func (c *Cutter) takeOver(m *Moment) error {
+	room := c.takeRoom(m)
+	if m.connect(m.wanted) != nil || m.snapshot(m.wanted, true) != nil {
+		return m.keep(room, ErrDisbanded)
+	}
+	return m.keep(room, nil)
+}
+
+// keep holds the exports until the Moment ends, which it does at once after an error.
+func (m *Moment) keep(room chan struct{}, err error) error {
 	if err != nil {
 		m.end()
 	}
@@ -186,11 +202,18 @@ func (m *Moment) connect(ctx context.Context) error {
 	})
 }
 
-func (m *Moment) snapshot(ctx context.Context) error {
+// snapshot exports new ones, or else again those that the Moment has.
+func (m *Moment) snapshot(ctx context.Context, again bool) error {
 	ctx, cancel := context.WithTimeout(ctx, longestLimit)
 	defer cancel()
 	err := m.each(func(at *store.Store, e *export) error {
-		results, err := e.conn.Conn().PgConn().Exec(ctx, fmt.Sprintf(exportSQL, (m.limit()+3*longestLimit).Milliseconds())).ReadAll()
+		var imports string
+		if again && e.Run != e.grant.Run() {
+			return ErrDisbanded
+		} else if again {
+			imports = e.importSQL() + ";"
+		}
+		results, err := e.conn.Conn().PgConn().Exec(ctx, fmt.Sprintf(exportSQL, imports, (m.limit()+3*longestLimit).Milliseconds())).ReadAll()
 		if err != nil {
 			return err
 		}

@@ -1,7 +1,6 @@
 package cut
 
 import (
-	"cmp"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -27,9 +26,6 @@ var (
 // busyFor is how long after a cut has met such commits that lasts.
 const busyFor = time.Second
 
-// slowClosing is how much must be saved before gates are closed all at once.
-const slowClosing = 20 * time.Millisecond
-
 type pacer struct {
 	forRouters atomic.Bool // it is a coordinator's, and routers have asked it for Moments
 
@@ -41,8 +37,7 @@ type pacer struct {
 type history struct {
 	version        int64 // of its state
 	metCommits     time.Time
-	closing        time.Duration // of its gate
-	rested, spared time.Time     // when the next may begin, by each rhythm
+	rested, spared time.Time // when the next may begin, by each rhythm
 }
 
 func (p *pacer) restLeft(key string, patient bool) (left time.Duration) {
@@ -68,16 +63,27 @@ func (p *pacer) isCold(gs gates) (cold bool) {
 	return cold
 }
 
-// closesSlowly says whether closing the gates in turn would take much longer than closing the slowest.
-func (p *pacer) closesSlowly(gs gates) bool {
+// isBusy says whether a cut of any of those stores has lately met commits.
+func (p *pacer) isBusy(key string) bool {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	var sum, slowest time.Duration
-	for _, g := range gs {
-		closing := p.stores[g.store.Index].closing
-		sum, slowest = sum+closing, max(slowest, closing)
+	for i := range len(key) {
+		if key[i] != 0 && time.Since(p.stores[i].metCommits) < busyFor {
+			return true
+		}
 	}
-	return sum-slowest > slowClosing
+	return false
+}
+
+// noteBusy is for a cut that another process has taken.
+func (p *pacer) noteBusy(stores []int) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	for _, i := range stores {
+		h := p.stores[i]
+		h.metCommits = time.Now()
+		p.stores[i] = h
+	}
 }
 
 func (p *pacer) rest(gs gates, took time.Duration, failed bool) {
@@ -87,13 +93,10 @@ func (p *pacer) rest(gs gates, took time.Duration, failed bool) {
 	}
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	if p.stores == nil {
-		p.stores = map[int]history{}
-	}
 	now := time.Now()
 	for _, g := range gs {
 		h := p.stores[g.store.Index]
-		if h.closing = cmp.Or(g.closing, h.closing); g.metCommits || failed && many {
+		if g.metCommits || failed && many {
 			h.metCommits = now
 		}
 		h.version, h.rested, h.spared = g.grant.State.Version, now.Add(usual.restAfter(took, now)), now.Add(patient.restAfter(took, now))

@@ -41,17 +41,22 @@ type momentReply struct {
 	Loan      uint64
 	Snapshots map[string]snapshot // by store
 	Lasts     bool
+	Busy      bool // with commits
 	Took      time.Duration
 	Rest      time.Duration // until the next cut
 }
 
-// Share has a coordinator take this process's Moments from now on.
-func (c *Cutter) Share(coordinators *rpc.Client) { c.coordinators.Store(coordinators) }
+// Share has a coordinator take this process's Moments from now on: all, or only the lasting ones of busy stores. There one cut queues
+// behind the commits that another has held, so those of two routers never overlap.
+func (c *Cutter) Share(coordinators *rpc.Client, all bool) {
+	c.sharesAll.Store(all)
+	c.coordinators.Store(coordinators)
+}
 
 // askCoordinator returns how long the router can gather readers, and still be in time for the next cut.
 func (c *Cutter) askCoordinator(m *Moment) (rest time.Duration, _ error) {
 	coordinators := c.coordinators.Load()
-	if coordinators == nil || m.wanted.Err() != nil {
+	if coordinators == nil || m.wanted.Err() != nil || !c.sharesAll.Load() && (!m.lasts || !c.pacer.isBusy(c.keyOf(m.tables))) {
 		return 0, errNotLent
 	}
 	request, read := momentRequest{store.Format, map[string][]string{}, m.lasts}, []int{}
@@ -86,10 +91,18 @@ func (c *Cutter) askCoordinator(m *Moment) (rest time.Duration, _ error) {
 	for _, t := range m.tables {
 		m.exports.Of(t.Store).snapshot = reply.Snapshots[t.Store.Name]
 	}
-	m.lasts = reply.Lasts
-	context.AfterFunc(m.wanted, func() { peer.Tell(leaveMethod, strconv.AppendUint(nil, reply.Loan, 10)) })
-	roundTrip := time.Since(asked) - reply.Took
-	return reply.Rest - 2*roundTrip - time.Millisecond, nil
+	if m.lasts = reply.Lasts; reply.Busy {
+		c.pacer.noteBusy(read)
+	}
+	leave := func() { peer.Tell(leaveMethod, strconv.AppendUint(nil, reply.Loan, 10)) }
+	answered, roundTrip := time.Now(), time.Since(asked)-reply.Took
+	if c.sharesAll.Load() {
+		context.AfterFunc(m.wanted, leave)
+	} else { // few routers can spare the connections, and their transactions then lose nothing with a coordinator
+		err = c.takeOver(m)
+		leave()
+	}
+	return reply.Rest - 2*roundTrip - time.Since(answered) - time.Millisecond, err
 }
 
 // lent is the Moments that a coordinator keeps for routers. One whose router is out of touch runs to its limit, since that may be
@@ -132,7 +145,7 @@ func (c *Cutter) lend(ctx context.Context, text []byte) ([]byte, error) {
 	if err != nil {
 		return nil, err
 	}
-	reply := momentReply{c.lent.add(m), map[string]snapshot{}, m.lasts, time.Since(began), c.pacer.restLeft(c.keyOf(tables), true)}
+	reply := momentReply{c.lent.add(m), map[string]snapshot{}, m.lasts, c.pacer.isBusy(c.keyOf(tables)), time.Since(began), c.pacer.restLeft(c.keyOf(tables), true)}
 	for _, t := range tables {
 		reply.Snapshots[t.Store.Name] = m.exports.Of(t.Store).snapshot
 	}

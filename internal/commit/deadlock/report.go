@@ -96,7 +96,7 @@ func send(ctx context.Context, coordinators *rpc.Client, own *deputy, r report) 
 	if err != nil {
 		return nil, err
 	}
-	reply, err := coordinators.Call(ctx, rpc.AnyStore, Method, request)
+	reply, err := coordinators.CallAnyFormat(ctx, Method, request)
 	if errors.Is(err, rpc.ErrNotSent) {
 		reply, err = own.call(ctx, r.Router, request)
 	}

@@ -1,13 +1,13 @@
 package xact
 
 import (
-	"cmp"
 	"context"
 	"math/rand/v2"
 	"slices"
 	"sync"
 
 	"github.com/jackc/pgx/v5"
+	"github.com/jackc/pgx/v5/pgconn"
 
 	"cleave/internal/pg/sqlstate"
 	"cleave/internal/store"
@@ -42,12 +42,14 @@ func CommitLocally(ctx context.Context, p *store.Primary, participant GID) error
 		return err
 	}
 	defer conn.Release()
-	pipeline := conn.Conn().PgConn().StartPipeline(ctx) //nolint:forbidigo // a pgx.Batch has no Sync between its queries, and these have no results
-	for _, sql := range []string{countFinishSQL, "SET synchronous_commit = local", "COMMIT PREPARED " + participant.literal(), "SET synchronous_commit = on"} {
-		pipeline.SendQueryParams(sql, nil, nil, nil, nil)
-		pipeline.SendPipelineSync()
+	var queries pgconn.Batch
+	queries.ExecParams("SET synchronous_commit = local", nil, nil, nil, nil)
+	if err := queueBeforeFinish(ctx, conn.Conn(), &queries, nil); err != nil {
+		return err
 	}
-	if err = cmp.Or(pipeline.Flush(), pipeline.Close()); err == nil {
+	queries.ExecParams("COMMIT PREPARED "+participant.literal(), nil, nil, nil, nil)
+	queries.ExecParams("SET synchronous_commit = on", nil, nil, nil, nil)
+	if err = conn.Conn().PgConn().ExecBatch(ctx, &queries).Close(); err == nil { //nolint:forbidigo // a pgx.Batch would keep each text prepared, and these have no results
 		return nil
 	}
 	if _, unset := conn.Exec(ctx, "SET synchronous_commit = on"); unset != nil {

@@ -6,8 +6,6 @@ import (
 	"slices"
 	"strings"
 
-	"cleave/internal/base/sleep"
-	"cleave/internal/base/timing"
 	"cleave/internal/pg/sqlstate"
 	"cleave/internal/pg/wire"
 	"cleave/internal/store"
@@ -34,8 +32,8 @@ func (m *Marker) AnnounceRenames(ctx context.Context, at *store.Store, names map
 	if err != nil {
 		return nil, err
 	}
-	if !sleep.For(ctx, timing.LeaseWait) { // coordinators commit batches, and no store knows what their leases show
-		return nil, context.Cause(ctx)
+	if err := at.OutwaitLeases(ctx); err != nil { // coordinators commit batches, and no store knows what their leases show
+		return nil, err
 	}
 	var prepared []GID
 	err = at.Retry(ctx, func(g *store.Grant) (err error) {

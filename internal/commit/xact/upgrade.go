@@ -3,10 +3,12 @@ package xact
 import (
 	"context"
 	"log/slog"
+	"sync"
 	"time"
 
 	"cleave/internal/base/sleep"
 	"cleave/internal/store"
+	"cleave/internal/store/rolling"
 )
 
 // UpgradeStores upgrades the stores if any turns out to have an older format, until the set is closed. Such a store gives no
@@ -20,7 +22,8 @@ func UpgradeStores(stores *store.Set) {
 				return
 			case <-stores.Outdated():
 			}
-			err := stores.Upgrade(ctx, func(p *store.Primary) error { return settleAll(ctx, stores, p) })
+			err := stores.Upgrade(ctx, func() error { return upgradeInUse(ctx, stores) },
+				func(p *store.Primary) error { return settleSome(ctx, stores, p, func(GID) bool { return true }) })
 			if err != nil && err.Error() != told && ctx.Err() == nil {
 				told = err.Error()
 				slog.Warn("cannot upgrade the stores yet", "error", err)
@@ -29,7 +32,27 @@ func UpgradeStores(stores *store.Set) {
 	}()
 }
 
-func settleAll(ctx context.Context, stores *store.Set, p *store.Primary) error {
+// upgradeInUse settles only what stays prepared, since no older coordinator may be left to do that.
+func upgradeInUse(ctx context.Context, stores *store.Set) error {
+	var settlers sync.WaitGroup
+	defer settlers.Wait()
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	for _, s := range stores.All() {
+		settlers.Go(func() {
+			for before := map[GID]bool{}; sleep.For(ctx, 2*time.Second); {
+				now := map[GID]bool{}
+				_ = s.Visit(ctx, func(p *store.Primary, _ int) error { // or else next time
+					return settleSome(ctx, stores, p, func(gid GID) bool { now[gid] = true; return before[gid] })
+				})
+				before = now
+			}
+		})
+	}
+	return rolling.Upgrade(ctx, stores)
+}
+
+func settleSome(ctx context.Context, stores *store.Set, p *store.Primary, due func(GID) bool) error {
 	ctx, cancel := context.WithTimeout(ctx, patience)
 	defer cancel()
 	participants, err := Prepared(ctx, p.Pool)
@@ -38,7 +61,9 @@ func settleAll(ctx context.Context, stores *store.Set, p *store.Primary) error {
 	}
 	byDecider := map[string][]GID{}
 	for _, participant := range participants {
-		byDecider[participant.Decider] = append(byDecider[participant.Decider], participant)
+		if due(participant) {
+			byDecider[participant.Decider] = append(byDecider[participant.Decider], participant)
+		}
 	}
 	for name, participants := range byDecider {
 		decider, err := stores.Get(name)

@@ -19,7 +19,7 @@ import (
 )
 
 // Routers show a busy sequence's ids up to a bound that is replicated ahead (schema/30_draws.sql), and the log may lack those draws.
-// So a new primary keeps everyone out until it has raised each sequence to its bound.
+// So a new primary keeps everyone out until it has raised each sequence to its bound, and until any long leases have run out.
 
 // raiser has the connection to the application's database that does so.
 type raiser struct {
@@ -68,16 +68,18 @@ func (r *raiser) close() {
 	}
 }
 
-// hasBounds is false for a store that cleave has not used yet, that has an earlier format, or whose database admits nobody.
-func (r *raiser) hasBounds(ctx context.Context) (has bool, err error) {
+func (r *raiser) hasBounds(ctx context.Context) (bool, error) { return r.hasRows(ctx, "cleave.bounds") }
+
+// hasRows is false for a store that cleave has not used yet, that has an earlier format, or whose database admits nobody.
+func (r *raiser) hasRows(ctx context.Context, table string) (has bool, err error) {
 	err = r.connect(ctx)
 	if code := sqlstate.Of(err); code == sqlstate.UndefinedDatabase || code == sqlstate.NotInState {
 		return false, nil
 	} else if err == nil {
-		err = r.conn.QueryRow(ctx, `SELECT to_regclass('cleave.bounds') IS NOT NULL`).Scan(&has)
+		err = r.conn.QueryRow(ctx, `SELECT to_regclass($1) IS NOT NULL`, table).Scan(&has)
 	}
 	if has {
-		err = r.conn.QueryRow(ctx, `SELECT EXISTS (SELECT FROM cleave.bounds)`).Scan(&has)
+		err = r.conn.QueryRow(ctx, `SELECT EXISTS (SELECT FROM `+table+`)`).Scan(&has)
 	}
 	return has, err
 }
@@ -90,6 +92,9 @@ func (r *raiser) isNeeded(ctx context.Context, end wal.Position) bool {
 	ctx, cancel := context.WithTimeout(ctx, choreWait)
 	defer cancel()
 	has, err := r.hasBounds(ctx)
+	if !has && err == nil {
+		has, err = r.hasLongLeases(ctx)
+	}
 	return has || err != nil
 }
 

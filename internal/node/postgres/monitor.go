@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"log/slog"
+	"slices"
 	"sync"
 	"syscall"
 	"time"
@@ -40,6 +41,8 @@ type State struct {
 	brisk              time.Time     // when a heartbeat last committed within slowCommit
 	commit             time.Duration // what the last heartbeat took
 	flush              flush
+	lameness           lameness
+	unsent             spell     // in which flushed log has reached no standby, and no sender has wanted a CPU
 	paced, slowed      time.Time // the last turn of watchPace, and the last slow one
 }
 
@@ -106,25 +109,35 @@ const stateSQL = `
 		CASE WHEN standby THEN coalesce(received_tli, 0) ELSE ` + timelineSQL + ` END,
 		coalesce(CASE WHEN standby THEN flushed_lsn ELSE pg_current_wal_flush_lsn() END - '0/0', 0),
 		CASE WHEN standby THEN pg_is_wal_replay_paused() ELSE false END,
-		coalesce(written_lsn > flushed_lsn, false) OR CASE WHEN $1 THEN EXISTS (SELECT FROM pg_stat_get_activity(NULL)
-			WHERE wait_event_type = 'IO' AND wait_event ~* '^wal(init)?(sync|write)$' OR state = 'active' AND query = $2 AND wait_event_type IN ('IO', 'LWLock')) ELSE false END
+		CASE WHEN written_lsn > flushed_lsn THEN ARRAY[pid] WHEN $1 THEN ARRAY(SELECT pid FROM pg_stat_get_activity(NULL)
+			WHERE wait_event_type = 'IO' AND wait_event ~* '^wal(init)?(sync|write)$') END,
+		CASE WHEN $1 THEN EXISTS (SELECT FROM pg_stat_get_activity(NULL) WHERE state = 'active' AND query = $2 AND wait_event_type IN ('IO', 'LWLock')) ELSE false END,
+		CASE WHEN NOT $1 THEN '{}' WHEN standby THEN array_remove(ARRAY[pid], NULL) ELSE ARRAY(SELECT pid FROM pg_stat_get_wal_senders() WHERE sync_priority > 0) END
 	FROM pg_is_in_recovery() standby LEFT JOIN pg_stat_wal_receiver ON status = 'streaming'`
 
 func (m *monitor) read(ctx context.Context) (state State, err error) {
 	err = m.use(ctx, func(conn *pgx.Conn) error {
 		var now State
-		var flushing bool
+		var heldUp bool // the heartbeat
+		var flushers, streamers []int
 		last := m.State()
 		err := conn.QueryRow(ctx, stateSQL, last.drags() || last.Standby && last.Quiet() > probeAfter, store.SyncSQL).
-			Scan(&now.Standby, &now.received, &now.replayed, &now.Position.Timeline, &now.Position.LSN, &now.Paused, &flushing)
+			Scan(&now.Standby, &now.received, &now.replayed, &now.Position.Timeline, &now.Position.LSN, &now.Paused, &flushers, &heldUp, &streamers)
 		if err != nil {
 			return err
 		}
+		starved := slices.ContainsFunc(streamers, wantsCPU)
+		asleep := slices.ContainsFunc(flushers, func(pid int) bool { return !wantsCPU(pid) })
 		state = m.update(func(s *State) {
 			if now.received != s.received {
 				s.moved = time.Now()
 			}
-			s.flush.observe(flushing, now.Position.LSN, time.Now())
+			s.unsent.observe(!now.Standby && len(streamers) > 0 && !starved && now.received == s.received && now.Position.LSN > now.received)
+			if now.Standby && starved {
+				s.slowed = time.Now()
+			}
+			s.flush.observe(len(flushers) > 0 || heldUp, now.Position.LSN, time.Now())
+			s.lameness.observe(asleep, now.Position.LSN, time.Now())
 			s.Primary, s.Standby, s.Paused = !now.Standby, now.Standby, now.Paused
 			s.Position, s.received, s.replayed = now.Position, now.received, now.replayed
 			s.Readings++

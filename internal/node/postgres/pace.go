@@ -1,6 +1,8 @@
 package postgres
 
 import (
+	"bytes"
+	"fmt"
 	"os"
 	"runtime"
 	"time"
@@ -48,6 +50,42 @@ func (f *flush) observe(underWay bool, flushed wal.LSN, now time.Time) {
 	}
 }
 
+// lameness counts the flushes in a row that three readings have each found asleep on the disk. A disk that stalls once has only one,
+// and a machine that is short of CPU none.
+type lameness struct {
+	flush
+	flushed wal.LSN
+	counted bool // the flush from there
+	inARow  int
+}
+
+func (l *lameness) observe(asleep bool, flushed wal.LSN, now time.Time) {
+	if flushed != l.flushed && !l.counted {
+		l.inARow = 0
+	}
+	l.counted = l.counted && flushed == l.flushed
+	l.flushed = flushed
+	if l.flush.observe(asleep, flushed, now); l.slow.Equal(now) && !l.counted {
+		l.counted = true
+		l.inARow++
+	}
+}
+
+// spell is a run of readings that have all found the same.
+type spell struct{ first, last time.Time }
+
+func (s *spell) observe(found bool) {
+	if s.last = time.Now(); !found || s.first.IsZero() {
+		s.first = s.last
+	}
+}
+
+// wantsCPU says whether a process runs, or waits to. So it does if that cannot be told.
+func wantsCPU(pid int) bool {
+	stat, err := os.ReadFile(fmt.Sprintf("/proc/%d/stat", pid))
+	return err != nil || bytes.HasPrefix(stat[bytes.LastIndexByte(stat, ')')+1:], []byte(" R"))
+}
+
 // drags says whether a primary's heartbeats are slow.
 func (s State) drags() bool { return s.Committed && time.Since(s.brisk) > probeAfter }
 
@@ -59,6 +97,11 @@ func (s State) Slow() bool {
 // SlowDisk says whether a flush has lately spanned two readings.
 func (s State) SlowDisk() bool { return time.Since(s.flush.long) < lately }
 
+// LameDisk says whether the disk is slow with one flush after another.
+func (s State) LameDisk() bool {
+	return s.lameness.inARow > 1 && time.Since(s.lameness.slow) < 2*timing.StuckLimit
+}
+
 // SlowCommit is what a primary's last heartbeat took, if none has lately been brisk.
 func (s State) SlowCommit() time.Duration {
 	if !s.Committed || time.Since(s.brisk) < lately || s.commit < slowCommit {
@@ -68,10 +111,11 @@ func (s State) SlowCommit() time.Duration {
 }
 
 // Stuck says whether a primary's log has stopped reaching the standbys' disks, or its own disk makes every commit slow,
-// although its machine is not.
+// although its machine is not. Log that is flushed needs only the senders, so a shortage of CPU is no excuse while those want none.
 func (s State) Stuck() bool {
 	lame := time.Since(s.brisk) >= timing.StuckLimit && time.Since(s.flush.slow) < timing.StuckLimit
-	return s.Committed && (lame || s.Quiet() >= timing.StuckLimit) && s.Quiet() < stallLimit && !s.Slow()
+	unsent := s.unsent.last.Sub(s.unsent.first) >= timing.StuckLimit
+	return s.Committed && s.Quiet() < stallLimit && (unsent || (lame || s.Quiet() >= timing.StuckLimit) && !s.Slow())
 }
 
 func (p *Process) watchPace() {

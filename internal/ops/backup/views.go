@@ -32,7 +32,8 @@ func (m moment) filledViews(ctx context.Context) (filled []string, _ error) {
 }
 
 // refreshSQL fills materialized views, each in a session like its owner's. One can read another through a function, which the catalog
-// does not show, so each that finds another empty is tried again. A custom setting cannot be made unknown again, so views that bring the fewest come first.
+// does not show, so each that finds another empty is tried again. A custom setting cannot be made unknown again, so views that bring the fewest come first,
+// and one that could find another's empty is left for a new session.
 const refreshSQL = `
 DECLARE
     pending jsonb[] := ARRAY(SELECT v FROM jsonb_array_elements(%s) WITH ORDINALITY a (v, n)
@@ -41,10 +42,20 @@ DECLARE
     filled jsonb;
     were jsonb;
     has_rows boolean;
+    brought text[] := '{}';
+    stray text;
 BEGIN
     FOR round IN 1 .. cardinality(pending) LOOP
         FOREACH filled IN ARRAY pending LOOP
             BEGIN
+                stray := (SELECT min(name) FROM unnest(brought) name WHERE NOT filled -> 'settings' ? name AND EXISTS (SELECT FROM (
+                    SELECT pg_get_viewdef(oid) FROM pg_class WHERE oid >= 16384 AND (relkind = 'v' OR oid = (filled ->> 'view')::regclass)
+                    UNION ALL SELECT concat(prosrc, pg_get_function_sqlbody(oid)) FROM pg_proc WHERE oid >= 16384
+                    UNION ALL SELECT pg_get_expr(polqual, polrelid) FROM pg_policy) d (definition) WHERE strpos(lower(definition), name) > 0));
+                IF stray IS NOT NULL THEN
+                    RAISE 'it may go by the absence of %%, which this session has had; run this in a new session of its owner''s', stray;
+                END IF;
+                brought := brought || ARRAY(SELECT name FROM jsonb_object_keys(filled -> 'settings') name WHERE current_setting(name, true) IS NULL);
                 were := (SELECT jsonb_object_agg(name, current_setting(name, true)) FROM jsonb_object_keys(filled -> 'settings') name);
                 PERFORM set_config(key, value, true) FROM jsonb_each_text(filled -> 'settings');
                 refresh := 'REFRESH MATERIALIZED VIEW ' || (filled ->> 'view');

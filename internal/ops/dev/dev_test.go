@@ -4,6 +4,7 @@ import (
 	"net"
 	"os"
 	"path/filepath"
+	"syscall"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -42,6 +43,18 @@ func TestDownLeavesNothingAndUpKeepsTheData(t *testing.T) {
 	var n int
 	require.NoError(t, pgtest.Connect(t, c.StoreDSN("shared")).QueryRow(t.Context(), `SELECT n FROM kept`).Scan(&n))
 	require.Equal(t, 7, n)
+}
+
+func TestStartReplacesAProcessThatHasJustBeenKilled(t *testing.T) {
+	t.Parallel()
+	c := clustertest.Start(t, clustertest.Options{Stores: []string{"shared"}, Nodes: 1})
+	for range 5 {
+		old := c.Dev.PID("router-1")
+		require.NotZero(t, old)
+		require.NoError(t, syscall.Kill(old, syscall.SIGKILL))
+		require.NoError(t, c.Dev.Start("router-1"))
+		require.NoError(t, c.Dev.AwaitRunning(t.Context(), "router-1"))
+	}
 }
 
 func TestUpInAPrivateDirectoryGivesEveryStoreOneVerifier(t *testing.T) {

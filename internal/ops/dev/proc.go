@@ -42,6 +42,15 @@ func readProc(pid int) (proc, bool) {
 
 func (p proc) paused() bool { return p.state == "T" }
 
+// ending says whether it has exited or been sent SIGKILL. On a busy machine it stays for a while after that.
+func (p proc) ending() bool {
+	text, _ := os.ReadFile(fmt.Sprintf("/proc/%d/status", p.pid))
+	_, rest, _ := strings.Cut(string(text), "\nShdPnd:")
+	var pending uint64
+	_, err := fmt.Sscanf(rest, "%x", &pending)
+	return p.state == "Z" || len(text) == 0 || err == nil && pending&(1<<(syscall.SIGKILL-1)) != 0
+}
+
 type procs []proc
 
 func allProcs() procs {

@@ -28,6 +28,9 @@ func (c *Cluster) Start(name string) error {
 	if err == nil {
 		err = c.startNetwork()
 	}
+	if self := c.self(name); slices.ContainsFunc(self, proc.ending) {
+		self.awaitEnd(killTimeout)
+	}
 	if err != nil || c.PID(name) != 0 {
 		return err
 	}
@@ -120,6 +123,17 @@ func (c *Cluster) trees(names []string) procs {
 	}
 	all := allProcs()
 	return all.withDescendants(append(roots, all.postgresIn(dirs)...))
+}
+
+// OwnMemory is the bytes that some processes and their PostgreSQL hold, apart from shared memory and files.
+func (c *Cluster) OwnMemory(names ...string) (bytes int) {
+	for _, p := range c.trees(names) {
+		var size, resident, shared int
+		pages, _ := os.ReadFile(fmt.Sprintf("/proc/%d/statm", p.pid))
+		_, _ = fmt.Sscan(string(pages), &size, &resident, &shared)
+		bytes += (resident - shared) * os.Getpagesize()
+	}
+	return bytes
 }
 
 // PID is 0 if the process is not running. A paused process counts as running.

@@ -101,14 +101,25 @@ func Ready(ctx context.Context, db *pgxpool.Pool, group int) (*pgxpool.Conn, err
 	return conn, nil
 }
 
-// Foretell says that a flip is about to be tried.
+// Foretell says that a flip is about to be tried. The first time, it gives the routers a while to get ready.
 func Foretell(ctx context.Context, source *pgxpool.Pool, group int) error {
+	var replans, news bool
 	err := Gently(ctx, source, "get ready for the flip", func(tx pgx.Tx) error {
+		if err := tx.QueryRow(ctx, `SELECT NOT fenced, NOT EXISTS (SELECT FROM cleave.imminent JOIN cleave.authority USING (group_id, epoch) WHERE group_id = $1)
+			FROM cleave.nextval_body`, group).Scan(&replans, &news); err != nil {
+			return err
+		}
 		_, err := tx.Exec(ctx, `SELECT cleave.foretell($1)`, group)
 		return err
 	})
-	if err == nil {
-		_, err = source.Exec(ctx, `SELECT cleave.touch()`)
+	if err != nil {
+		return err
+	}
+	if replans && news {
+		Rest(ctx, source)
+	}
+	if _, err = source.Exec(ctx, `SELECT cleave.touch()`); err == nil && news {
+		Rest(ctx, source)
 	}
 	return err
 }

@@ -28,12 +28,16 @@ func TestGentlyNamesALongTransactionAndKeepsItsWaitsShort(t *testing.T) {
 	source, _ := pair(t)
 	slow := source.app(`SET application_name = nightly`, `BEGIN`, `TABLE customers`)
 	var timeouts []string
-	ctx := fence.OnWait(t.Context(), func(waiting string) {
+	shown := 0
+	ctx := fence.OnWait(t.Context(), func(waiting string) func() {
 		if len(timeouts) >= 4 && strings.Contains(waiting, `"nightly"`) {
 			exec(t, slow, `COMMIT`)
 		}
+		shown++
+		return func() { shown-- }
 	})
 	require.NoError(t, lockCustomers(ctx, source, &timeouts))
+	require.Zero(t, shown, "a wait is still shown")
 	for _, timeout := range timeouts {
 		require.Equal(t, "100ms", timeout)
 	}

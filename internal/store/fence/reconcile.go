@@ -48,7 +48,11 @@ func GuardDirectReads(ctx context.Context, db *pgxpool.Pool, group int) error {
 		SELECT relation::oid FROM cleave.placements WHERE group_id = $1))`, group).Scan(&relations); err != nil {
 		return err
 	}
-	return repair(ctx, db, relations)
+	err := repair(ctx, db, relations)
+	if err == nil && relations != nil {
+		Rest(ctx, db)
+	}
+	return err
 }
 
 // DropSpentArrivals takes from the tables what has kept out the snapshots from before their move, once those have ended.

@@ -46,6 +46,8 @@ func AwaitKeyLocks(ctx context.Context, db DB, group int) error {
 func awaitHolders(ctx context.Context, db DB, what, kind string, tables []uint32) error {
 	var open []string
 	var oldest, named string
+	var waiting wait
+	defer waiting.end()
 	for start := time.Now(); len(tables) > 0; {
 		err := db.QueryRow(ctx, holdersSQL+kind, tables, open).Scan(&open, &oldest)
 		if timeIsUp := ctx.Err() != nil && oldest != ""; err != nil && !timeIsUp || open == nil {
@@ -54,7 +56,7 @@ func awaitHolders(ctx context.Context, db DB, what, kind string, tables []uint32
 		waited := time.Since(start)
 		if waited > time.Second && oldest != named {
 			named = oldest
-			reportWait(ctx, what, oldest)
+			waiting.report(ctx, what, oldest)
 		}
 		if !sleep.For(ctx, min(10*time.Millisecond+waited/4, 200*time.Millisecond)) {
 			return fmt.Errorf("%s: waiting for %s: %w", what, oldest, context.Cause(ctx))

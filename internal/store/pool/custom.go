@@ -1,8 +1,6 @@
 package pool
 
 import (
-	"maps"
-
 	"cleave/internal/pg/wire"
 )
 
@@ -58,23 +56,3 @@ func (c *Conn) queueDefinitions(s *Settings) {
 		}
 	}
 }
-
-// suits says how little must change before a session can use the connection, from 1 to perfect, or 0 if it cannot.
-func (c *Conn) suits(s *Settings, claim Claim) int {
-	if !maps.Equal(c.start, s.start) || c.Stray(s, c.home.isRead) != "" {
-		return 0
-	}
-	score := 1
-	if c.aside == claim.isAside() {
-		score++
-	}
-	if s.equal(c.settings) {
-		score += 2
-	}
-	if c.hasCustom(s) { // which leaves the others to sessions that can use no other
-		score += 4
-	}
-	return score
-}
-
-const perfect = 8

@@ -27,16 +27,18 @@ func (ps *Pools) Reserve(owner, follower *store.Store, login auth.Login) bool {
 		return false
 	}
 	used := ps.pool(key{store: owner, user: login.User, id: login.ID})
-	wanted := min(used.count(), max(used.inTransactions(), LeastReserve), ps.size, maxReserve)
+	wanted := min(used.count(), max(used.inTransactions(), LeastReserve), ps.size, maxReserve, max(2*mostWarmed/follower.Peers(), 1))
 	defaults := ps.defaultsOf(login, g)
 	p.keep(wanted, func(c *Conn) bool { return c.Primary == g.Primary && c.defaults == defaults })
 	go func() {
+		follower.Stagger(g.Context())
 		for began := time.Now(); p.count() < wanted && time.Since(began) < reserveEvery; {
 			c, err := ps.dial(p, follower, g.Primary, login, defaults, nil)
 			if err != nil {
 				return // whoever needs the store will be told
 			}
 			p.put(c)
+			time.Sleep(growEvery) // the move has only begun
 		}
 	}()
 	return true

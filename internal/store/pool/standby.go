@@ -13,7 +13,7 @@ func (ps *Pools) GetStandby(ctx context.Context, sb *store.Standby, login auth.L
 	return ps.lend(ctx, claimant{role: p}, sb.Store, settings, Alone, func() (*Conn, error) {
 		defaults := ps.defaultsOf(login, sb.Store.Last())
 		for {
-			c, err := p.get(ctx, false, func(c *Conn) int { return c.suits(settings, Starting) }, func() (*Conn, error) {
+			c, err := p.get(ctx, false, func(c *Conn) int { return c.suits(settings, Starting, Work{}) }, func() (*Conn, error) {
 				sp, err := ps.logIn(sb.Primary, login, defaults, settings.start)
 				if err != nil {
 					return nil, err

@@ -19,6 +19,12 @@ CREATE TABLE cleave.meta (
     key     text    NOT NULL DEFAULT gen_random_uuid() -- signs what a session may see and must not forge; it outlasts a secret
 );
 
+-- It has a row while processes of an older format may be at work. Until they have gone, cleave.meta keeps their format.
+CREATE TABLE cleave.upgrade (
+    format   int     NOT NULL,              -- of the tables and functions
+    admitted boolean NOT NULL DEFAULT false -- of the generated code too, so that format's processes may work
+);
+
 -- The first store lists each other store before it seeds it. See roll.go.
 CREATE TABLE cleave.roll (
     store  text PRIMARY KEY,
@@ -95,6 +101,7 @@ BEGIN
         'era', (SELECT last_value FROM cleave.era),
         'flushed', pg_current_wal_flush_lsn() - '0/0',
         'seeded', m.seeded,
+        'upgrading', EXISTS (SELECT FROM cleave.upgrade),
         'stamp', m.stamp,
         'uncompared', m.drift IS NULL,
         'unsurveyed', EXISTS (SELECT FROM cleave.strays WHERE NOT surveyed),

@@ -9,6 +9,7 @@ DECLARE
             WHEN relkind IN ('r', 'p') AND NOT relrowsecurity THEN format('ALTER TABLE %s ENABLE ROW LEVEL SECURITY', oid::regclass)
             WHEN relkind = 'v' AND reloptions IS NULL THEN format('ALTER VIEW %s SET (security_invoker)', oid::regclass)
             WHEN relkind = 'S' AND relname ~ '^(era|last_\w+|schema_clock|any_fenced|epoch_\d+|outbox_\d+_slot)$'
+                AND EXISTS (SELECT FROM pg_sequence WHERE seqrelid = oid AND seqincrement = 1) -- or an upgrade would wait for every writer
                 THEN format('ALTER SEQUENCE %s INCREMENT 9223372036854775807 MAXVALUE 4611686018427387904', oid::regclass)
         END FROM pg_class WHERE oid = rel);
 BEGIN

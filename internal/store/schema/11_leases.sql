@@ -3,6 +3,7 @@
 CREATE PROCEDURE cleave.renew(reads int, who text, acted_on bigint, holds int[], known bigint, OUT state json) LANGUAGE plpgsql AS $$
 DECLARE
     replicated xid; -- see State.Replicated
+    long_lease boolean := (SELECT bool_or(granted) FROM cleave.long_leases); -- before the commit; see stretch.go
 BEGIN
     IF pg_catalog.pg_sequence_last_value('cleave.schema_clock') <> (SELECT version FROM cleave.catalog) THEN
         PERFORM cleave.rewind_schema_clock();
@@ -15,24 +16,31 @@ BEGIN
         INSERT INTO cleave.leases (router, seen, held) VALUES (who, acted_on, coalesce(holds, '{}'))
         ON CONFLICT (router) DO UPDATE SET beat = excluded.beat, seen = excluded.seen, held = excluded.held;
     END IF;
-    IF reads <> (SELECT format FROM cleave.meta) THEN
-        RAISE object_not_in_prerequisite_state USING MESSAGE = 'the store has been upgraded to another format';
+    IF reads IS DISTINCT FROM (SELECT format FROM cleave.meta WHERE NOT EXISTS (SELECT FROM cleave.upgrade)) THEN
+        PERFORM cleave.admit_in_upgrade(reads);
     END IF;
     COMMIT;
-    state := cleave.state(known)::jsonb || pg_catalog.jsonb_build_object('replicated', replicated::text);
+    state := cleave.state(known)::jsonb || pg_catalog.jsonb_build_object('replicated', replicated::text, 'long_lease', long_lease);
 END $$;
 
--- The same for the leases of many routers that have nothing new to say. See extend.go.
-CREATE PROCEDURE cleave.extend(reads int, routers text[], known bigint, OUT extended text[], OUT state json) LANGUAGE plpgsql AS $$
+-- The same for the leases of many routers that hold nothing. It may come late, so it never takes a lease back. See extend.go.
+CREATE PROCEDURE cleave.renew_all(reads int, routers text[], acted_on bigint[], known bigint, OUT extended text[], OUT state json) LANGUAGE plpgsql AS $$
 BEGIN
     WITH beaten AS (
-        UPDATE cleave.leases SET beat = DEFAULT
+        UPDATE cleave.leases SET beat = DEFAULT, (seen, held) = (
+            SELECT greatest(seen, told), CASE WHEN told > seen THEN '{}' ELSE held END FROM (VALUES (acted_on[pg_catalog.array_position(routers, router)])) t (told))
         WHERE router = ANY (ARRAY(SELECT router FROM cleave.leases WHERE router = ANY ((SELECT routers)::text[]) FOR UPDATE SKIP LOCKED)) RETURNING router)
     SELECT pg_catalog.array_agg(router) INTO extended FROM beaten;
     CALL cleave.renew(reads, NULL, NULL, NULL, known, state);
 END $$;
 
-REVOKE EXECUTE ON PROCEDURE cleave.renew, cleave.extend FROM PUBLIC;
+-- For a coordinator of format 11.
+CREATE PROCEDURE cleave.extend(reads int, routers text[], known bigint, OUT extended text[], OUT state json) LANGUAGE plpgsql AS $$
+BEGIN
+    CALL cleave.renew_all(reads, routers, NULL, known, extended, state);
+END $$;
+
+REVOKE EXECUTE ON PROCEDURE cleave.renew, cleave.renew_all, cleave.extend FROM PUBLIC;
 
 -- While any snapshot is old, no VACUUM can remove the versions that renewals leave, and each renewal has to step over its router's.
 -- No old snapshot reads the leases, so they move to a new file.

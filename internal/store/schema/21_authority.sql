@@ -54,12 +54,23 @@ BEGIN
     PERFORM cleave.hush_capture(false);
 END $$;
 
+-- Each look at the locks takes over a millisecond, so a stall's step takes one and passes it on.
+CREATE FUNCTION cleave.all_locks() RETURNS pg_locks[] LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
+BEGIN
+    RETURN ARRAY(SELECT l FROM pg_locks l);
+END $$;
+
 -- The backends that are neither a router's nor cleave's own, which check the epoch, nor pg_dump's, which keeps its snapshot.
-CREATE FUNCTION cleave.direct_clients() RETURNS SETOF int LANGUAGE sql SET search_path = pg_catalog, pg_temp AS $$
+CREATE FUNCTION cleave.direct_clients_by(held pg_locks[]) RETURNS SETOF int LANGUAGE sql SET search_path = pg_catalog, pg_temp AS $$
     SELECT pid FROM pg_stat_get_activity(NULL)
     WHERE backend_type = 'client backend' AND datid = (SELECT oid FROM pg_database WHERE datname = current_database())
         AND application_name !~ '^(cleave( |$)|pg_dump$)'
-    EXCEPT SELECT pid FROM pg_locks WHERE locktype = 'advisory' AND classid = 1668052594 -- every router's connection holds this
+    EXCEPT SELECT pid FROM unnest(held) WHERE locktype = 'advisory' AND classid = 1668052594 -- every router's connection holds this
+$$;
+
+CREATE FUNCTION cleave.direct_clients() RETURNS SETOF int LANGUAGE sql SET search_path = pg_catalog, pg_temp AS $$
+    SELECT FROM pg_stat_get_activity(-1); -- a connection that is opened between the two looks must be in neither, or in the second
+    SELECT cleave.direct_clients_by(cleave.all_locks())
 $$;
 
 -- holding -> fenced, once the open and prepared writers and lockers have ended. Raises lock_not_available if they take too long.
@@ -170,16 +181,19 @@ CREATE FUNCTION cleave.hand_over(grp int, of_attempt bigint) RETURNS jsonb LANGU
 SET search_path = pg_catalog, pg_temp SET plan_cache_mode = force_generic_plan SET jit = off AS $$
 DECLARE
     a      cleave.authority;
+    held   pg_locks[];
     direct boolean;
 BEGIN
     SELECT * INTO a FROM cleave.authority WHERE group_id = grp AND state = 'fenced' AND attempt = of_attempt FOR UPDATE;
-    IF NOT FOUND OR cleave.epoch(grp) <> -a.epoch OR EXISTS (SELECT FROM cleave.strays WHERE doubt IS NULL) OR EXISTS (SELECT FROM cleave.lockers(grp))
-        OR cleave.is_drawn_from(grp, a.sequences)
-    THEN
+    IF NOT FOUND OR cleave.epoch(grp) <> -a.epoch OR EXISTS (SELECT FROM cleave.strays WHERE doubt IS NULL) THEN
         RETURN NULL;
     END IF;
-    direct := EXISTS (SELECT FROM cleave.direct_clients()); -- each look at the locks takes over a millisecond
-    PERFORM CASE WHEN direct THEN cleave.evict_readers(grp) END, cleave.depart(grp), cleave.switch_methods(grp, true);
+    held := cleave.all_locks();
+    IF EXISTS (SELECT FROM cleave.lockers_among(grp, held)) OR cleave.is_drawn_from(grp, a.sequences) THEN
+        RETURN NULL;
+    END IF;
+    direct := EXISTS (SELECT FROM cleave.direct_clients_by(held));
+    PERFORM CASE WHEN direct THEN cleave.evict_readers(grp) END, cleave.depart(grp, CASE WHEN direct THEN cleave.all_locks() ELSE held END), cleave.switch_methods(grp, true);
     UPDATE cleave.authority SET state = 'handed', sequences = CASE WHEN direct OR cleave.any_stays() THEN cleave.close_sequences(grp) ELSE cleave.sequence_values(grp) END
     WHERE group_id = grp RETURNING sequences INTO a.sequences;
     PERFORM cleave.touch();
@@ -191,7 +205,8 @@ CREATE FUNCTION cleave.rehearse_flip(grp int) RETURNS void LANGUAGE plpgsql
 SET search_path = pg_catalog, pg_temp SET plan_cache_mode = force_generic_plan SET jit = off AS $$
 BEGIN
     PERFORM FROM cleave.lockers(grp);
-    PERFORM cleave.is_drawn_from(grp, '{}'), cleave.depart(-1), cleave.switch_methods(-1, true);
+    PERFORM FROM cleave.direct_clients_by('{}');
+    PERFORM cleave.is_drawn_from(grp, '{}'), cleave.depart(-1, '{}'), cleave.switch_methods(-1, true);
     RAISE SQLSTATE 'CL021';
 EXCEPTION WHEN SQLSTATE 'CL021' THEN
     NULL;

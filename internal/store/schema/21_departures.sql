@@ -9,14 +9,14 @@ CREATE TABLE cleave.departures (
 );
 
 -- Is part of the hand-over. A departure takes the place of earlier ones of the same relations.
-CREATE FUNCTION cleave.depart(grp int) RETURNS void LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
+CREATE FUNCTION cleave.depart(grp int, held pg_locks[]) RETURNS void LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
 DECLARE
     leaving oid[] := ARRAY(SELECT relation::oid FROM cleave.placed WHERE group_id = grp);
 BEGIN
     DELETE FROM cleave.departures WHERE relations = leaving;
     INSERT INTO cleave.departures SELECT 9223372036854775807, grp, leaving, ARRAY(
         SELECT pid FROM pg_stat_get_activity(NULL) WHERE state NOT LIKE 'idle%'
-        INTERSECT SELECT pid FROM pg_locks WHERE relation = ANY (leaving));
+        INTERSECT SELECT pid FROM unnest(held) WHERE relation = ANY (leaving));
 END $$;
 
 CREATE FUNCTION cleave.date_departure(grp int) RETURNS void LANGUAGE sql SET search_path = pg_catalog, pg_temp AS $$

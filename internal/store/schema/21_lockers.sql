@@ -5,10 +5,10 @@
 -- which makes any of its locks count, and (1668050486, table) for each table that it is known to use. So does whoever calls cleave.stay.
 
 -- Their locks. Whoever has locked a row has a transaction id, and whoever waits for the fence has yet to lock one.
-CREATE FUNCTION cleave.lockers(grp int) RETURNS SETOF pg_locks LANGUAGE plpgsql
+CREATE FUNCTION cleave.lockers_among(grp int, held pg_locks[]) RETURNS SETOF pg_locks LANGUAGE plpgsql
 SET search_path = pg_catalog, pg_temp SET jit = off SET plan_cache_mode = force_generic_plan AS $$
 BEGIN
-    RETURN QUERY WITH locks AS MATERIALIZED (SELECT * FROM pg_locks WHERE mode <> 'SIReadLock')
+    RETURN QUERY WITH locks AS MATERIALIZED (SELECT * FROM unnest(held) WHERE mode <> 'SIReadLock')
     SELECT l.* FROM locks l, coalesce(l.relation, CASE WHEN l.classid = 1668050486 AND l.objsubid = 2 THEN l.objid END) locked
     WHERE granted AND locked >= 16384 AND database = (SELECT oid FROM pg_database WHERE datname = current_database())
         AND (mode NOT IN ('AccessShareLock', 'RowShareLock', 'RowExclusiveLock', 'ShareUpdateExclusiveLock')
@@ -16,6 +16,11 @@ BEGIN
             OR pid IN (SELECT pid FROM locks WHERE classid = 1668050486 AND objsubid = 2 AND objid = 0))
         AND (SELECT group_id FROM cleave.placed p WHERE p.relation = locked::regclass) = grp
         AND virtualtransaction NOT IN (SELECT virtualtransaction FROM locks WHERE classid = 1668050481 AND objid = grp::oid AND NOT granted);
+END $$;
+
+CREATE FUNCTION cleave.lockers(grp int) RETURNS SETOF pg_locks LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
+BEGIN
+    RETURN QUERY SELECT * FROM cleave.lockers_among(grp, cleave.all_locks());
 END $$;
 
 CREATE FUNCTION cleave.await_lockers(grp int, until timestamptz, evicting boolean) RETURNS void LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$

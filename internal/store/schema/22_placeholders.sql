@@ -26,7 +26,7 @@ DECLARE
         SELECT seq FROM unnest(scope) seq WHERE (SELECT seqcycle FROM pg_sequence WHERE seqrelid = seq))) WHERE guarded);
 BEGIN
     IF cycling IS NOT NULL AND (SELECT first FROM cleave.meta) THEN
-        RAISE feature_not_supported USING
+        RAISE feature_not_supported USING -- unsupported.Sequence
             MESSAGE = format('sequence %s cannot CYCLE, because its group is moving or lives in another store', cycling),
             HINT = 'Use NO CYCLE, and take its value modulo the range.';
     END IF;
@@ -67,7 +67,7 @@ BEGIN
             AND (group_id = 0 OR NOT sequence_guarded OR (SELECT relispartition OR relhassubclass FROM pg_class WHERE oid = d.relation))
             AND EXISTS (SELECT FROM cleave.table_sequences t JOIN pg_partitioned_table ON partrelid = t.relation WHERE t.sequence = d.sequence));
     IF FOUND THEN
-        RAISE feature_not_supported USING
+        RAISE feature_not_supported USING -- unsupported.Sequence
             MESSAGE = format('table %s cannot draw from sequence %s, because they are in two stores or one of them is moving', apart.relation, apart.sequence),
             HINT = 'Give the table a sequence of its own, created with START WITH, or finish the move.';
     END IF;
@@ -83,7 +83,7 @@ BEGIN
         cleave.placements_in(ARRAY[tbl]) heir, cleave.placements_in(ARRAY[inhparent]) parent
     WHERE heir.group_id <> parent.group_id AND (heir.guarded OR parent.guarded) AND (SELECT first FROM cleave.meta);
     IF FOUND THEN
-        RAISE feature_not_supported USING
+        RAISE feature_not_supported USING -- unsupported.Inheritance
             MESSAGE = format('table %s cannot inherit from %s, because they are in two groups and one is moving or lives in another store', apart.heir, apart.parent),
             HINT = 'Put both in one group first.';
     END IF;
@@ -113,7 +113,7 @@ DECLARE
         THEN (SELECT guarded FROM cleave.placements WHERE relation = tbl) END);
 BEGIN
     IF parent IS NOT NULL THEN
-        PERFORM cleave.doom('0A000', format('a temporary table cannot inherit from %s, which is moving or lives in another store', parent),
+        PERFORM cleave.doom('0A000', format('a temporary table cannot inherit from %s, which is moving or lives in another store', parent), -- unsupported.Temporary
             'Use LIKE, and read both tables with UNION ALL.');
     END IF;
 END $$;
@@ -190,7 +190,7 @@ END $$;
 CREATE FUNCTION cleave.require_event_triggers() RETURNS void LANGUAGE plpgsql STABLE SET search_path = pg_catalog, pg_temp AS $$
 BEGIN
     IF current_setting('event_triggers', true) = 'off' THEN
-        RAISE feature_not_supported USING MESSAGE = 'cannot change the schema while event_triggers is off, since the database is in several stores',
+        RAISE feature_not_supported USING MESSAGE = 'cannot change the schema while event_triggers is off, since the database is in several stores', -- unsupported.Unwatched
             HINT = 'To keep your own event triggers quiet, set session_replication_role to replica.';
     END IF;
 END $$;

@@ -50,7 +50,7 @@ BEGIN
     WHERE EXISTS (SELECT FROM cleave.members WHERE relation = u.relation AND group_id = grp)
         <> EXISTS (SELECT FROM cleave.members WHERE relation = u.sequence AND group_id = grp);
     IF FOUND THEN
-        RAISE feature_not_supported USING
+        RAISE feature_not_supported USING -- unsupported.Sequence
             MESSAGE = format('table %s draws from sequence %s, and only one of them would move; put both in one group', apart.relation, apart.sequence);
     END IF;
 END $$;
@@ -73,15 +73,15 @@ CREATE FUNCTION cleave.regroup_table(tbl regclass, was int, now int) RETURNS voi
 LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
 BEGIN
     IF EXISTS (SELECT FROM cleave.authority WHERE group_id = was AND peer <> '') THEN
-        RAISE feature_not_supported USING
+        RAISE feature_not_supported USING -- unsupported.TwoMoves
             MESSAGE = format('table %s is moving, so it cannot be given a parent in another group', tbl),
             HINT = 'Wait until the move is finished.';
     ELSIF cleave.owns(was) AND NOT cleave.owns(now) AND EXISTS (SELECT FROM pg_publication_rel WHERE prrelid = tbl) THEN
-        RAISE feature_not_supported USING
+        RAISE feature_not_supported USING -- unsupported.NotOwned
             MESSAGE = format('table %s would pass to another store, and its publication would get no more changes', tbl),
             HINT = 'Take it out of the publication first, and then publish it in the store that owns it.';
     ELSIF NOT cleave.owns(now) AND EXISTS (SELECT FROM pg_subscription_rel WHERE srrelid = tbl) THEN
-        RAISE feature_not_supported USING MESSAGE = format('table %s would pass to another store, and its subscription would stay in this one', tbl),
+        RAISE feature_not_supported USING MESSAGE = format('table %s would pass to another store, and its subscription would stay in this one', tbl), -- unsupported.NotOwned
             HINT = 'Drop the subscription first, and then subscribe in the store that owns it.';
     ELSIF cleave.owns(now) AND NOT EXISTS (SELECT FROM cleave.authority WHERE group_id = now AND peer <> '')
         AND (cleave.owns(was) OR NOT EXISTS (SELECT FROM pg_trigger WHERE tgrelid = tbl AND tgname = 'cleave_guard')) -- or it is new
@@ -90,7 +90,7 @@ BEGIN
     THEN
         RETURN;
     ELSIF pg_relation_size(tbl) > 0 THEN -- a query would miss the rows that are newer than the snapshot
-        RAISE feature_not_supported USING
+        RAISE feature_not_supported USING -- unsupported.Inheritance
             MESSAGE = format('table %s has or had rows, and its new parent is moving or lives in another store', tbl),
             HINT = 'Attach a new or truncated table, and then insert the rows.';
     END IF;
@@ -107,7 +107,7 @@ BEGIN
         EXECUTE format('ALTER SEQUENCE %s CACHE %s', seq, q.seqcache);
         EXECUTE format('SELECT NOT is_called AND last_value = $1 FROM %s', seq) INTO unused USING q.seqstart;
         IF NOT unused THEN
-            RAISE feature_not_supported USING
+            RAISE feature_not_supported USING -- unsupported.Sequence
                 MESSAGE = format('sequence %s is in use, and the table lives in another store', seq),
                 HINT = 'Give the table a new sequence, created with START WITH.';
         END IF;

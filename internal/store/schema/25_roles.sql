@@ -41,7 +41,7 @@ CREATE FUNCTION cleave.protect_own_role(given text) RETURNS void LANGUAGE plpgsq
 BEGIN
     PERFORM cleave.require_token(given);
     IF cleave.role_writes() > 0 AND EXISTS (SELECT FROM pg_authid WHERE rolname = current_user AND cleave.is_recent(xmin)) THEN
-        RAISE feature_not_supported USING MESSAGE = 'a router does not alter the role that cleave logs in to a store with',
+        RAISE feature_not_supported USING MESSAGE = 'a router does not alter the role that cleave logs in to a store with', -- unsupported.Role
             HINT = 'Alter it in one store at a time, on a direct connection. A managed store''s own needs no change.';
     END IF;
     PERFORM cleave.protect_standby_roles() WHERE cleave.role_writes() > 0;

@@ -32,7 +32,7 @@ BEGIN
     IF EXISTS (SELECT FROM cleave.standby_logins LEFT JOIN pg_authid a ON a.oid = role WHERE own AND CASE WHEN a.oid IS NOT NULL THEN cleave.is_recent(a.xmin)
         ELSE pg_stat_get_xact_tuples_deleted('pg_authid'::regclass) > 0 OR NOT current_setting('track_counts')::boolean END)
     THEN
-        RAISE feature_not_supported USING MESSAGE = format('store "%s" has its own role of that name, for its standbys', (SELECT store FROM cleave.meta)),
+        RAISE feature_not_supported USING MESSAGE = format('store "%s" has its own role of that name, for its standbys', (SELECT store FROM cleave.meta)), -- unsupported.Role
             HINT = 'Change the first store''s on a direct connection.';
     END IF;
 END $$;

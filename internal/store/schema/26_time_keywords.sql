@@ -294,7 +294,7 @@ BEGIN
     SET LOCAL search_path = pg_catalog, pg_temp;
     EXECUTE list_calls INTO after;
     IF after IS DISTINCT FROM before THEN
-        RAISE feature_not_supported USING MESSAGE = 'a definition that reads the time would use other operators or functions in this store',
+        RAISE feature_not_supported USING MESSAGE = 'a definition that reads the time would use other operators or functions in this store', -- unsupported.TimeInDDL
             DETAIL = left(cleave.unshared(definition), 200), HINT = 'Write its comparisons with =, and cast their arguments.';
     END IF;
 END $$;
@@ -332,11 +332,11 @@ BEGIN
         WHERE shared <> original
     LOOP
         IF checked IS NOT NULL THEN
-            RAISE feature_not_supported USING
+            RAISE feature_not_supported USING -- unsupported.TimeInDDL
                 MESSAGE = format('a definition that reads the time cannot have a constant of type %s, which holds a domain with checks', checked),
                 DETAIL = left(cleave.unshared(definition), 200), HINT = 'Write the value with ARRAY[...] or ROW(...), and not as a string.';
         ELSIF before IS NOT NULL AND cleave.has_bad_syntax(definition) AND NOT cleave.has_bad_syntax(before) THEN
-            RAISE feature_not_supported USING MESSAGE = 'a routine uses the name of CURRENT_TIME or its like where cleave cannot tell it from the keyword',
+            RAISE feature_not_supported USING MESSAGE = 'a routine uses the name of CURRENT_TIME or its like where cleave cannot tell it from the keyword', -- unsupported.TimeInDDL
                 DETAIL = left(before, 200), HINT = 'Rename that variable, or put its name in double quotes.';
         END IF;
         PERFORM cleave.define_again(definition, parsed);

@@ -20,7 +20,7 @@ BEGIN
     END IF;
     SELECT p.relation, attname INTO stamp FROM cleave.unrounded_stamps s, cleave.placements_in(ARRAY[s.relation]) p WHERE s.new AND guarded LIMIT 1;
     IF FOUND THEN
-        RAISE feature_not_supported USING
+        RAISE feature_not_supported USING -- unsupported.TimeInDDL
             MESSAGE = format('moddatetime cannot stamp column %I, which has a precision, because table %s is moving or lives in another store', stamp.attname, stamp.relation),
             HINT = 'Give the column no precision.';
     END IF;
@@ -44,7 +44,7 @@ DECLARE
             ELSIF stamp.atttypid NOT IN ('timestamp'::regtype, 'timestamptz'::regtype) THEN
                 RAISE triggered_action_exception USING MESSAGE = format('attribute "%s" of "%s" must be type TIMESTAMP or TIMESTAMPTZ', TG_ARGV[0], TG_TABLE_NAME);
             ELSIF stamp.atttypmod BETWEEN 0 AND 5 THEN
-                RAISE feature_not_supported USING HINT = 'Give the column no precision.',
+                RAISE feature_not_supported USING HINT = 'Give the column no precision.', -- unsupported.TimeInDDL
                     MESSAGE = format('moddatetime cannot stamp column %I, which has a precision, because table %s lives in another store', TG_ARGV[0], TG_RELID::regclass);
             END IF;
             RETURN jsonb_populate_record(NEW, jsonb_build_object(TG_ARGV[0], now()));

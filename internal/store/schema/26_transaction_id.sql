@@ -16,7 +16,7 @@ BEGIN
     IF left(setting, 64) = cleave.time_signature('id ' || substr(setting, 65)) THEN
         RETURN substr(setting, 65);
     ELSIF NOT cleave.is_ungrouped_here(0) THEN
-        PERFORM cleave.doom('0A000', 'the transaction''s id is the first store''s, and this store has not been told it',
+        PERFORM cleave.doom('0A000', 'the transaction''s id is the first store''s, and this store has not been told it', -- unsupported.StoreNumber
             'Connect through a router, and name the table that needs the id in the statement.');
     END IF;
     RETURN pg_current_xact_id();

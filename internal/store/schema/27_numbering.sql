@@ -18,7 +18,7 @@ BEGIN
         WHERE guarded AND kind <> 'm' AND (SELECT first FROM cleave.meta)
     LOOP
         IF c.type IS NOT NULL THEN
-            RAISE feature_not_supported USING
+            RAISE feature_not_supported USING -- unsupported.StoreNumber
                 MESSAGE = format('column %I of %s cannot hold values of type %s, because its group is moving or lives in another store', c.attname, c.relation, c.type),
                 HINT = 'Store names as text, and data as bytea.';
         END IF;
@@ -29,7 +29,7 @@ END $$;
 CREATE FUNCTION cleave.require_name(given text) RETURNS text LANGUAGE plpgsql STABLE STRICT SET search_path = pg_catalog, pg_temp AS $$
 BEGIN
     IF given ~ '^\s*\d+\s*$' THEN
-        RAISE feature_not_supported USING MESSAGE = 'an OID would be looked up in another store than the catalog''s',
+        RAISE feature_not_supported USING MESSAGE = 'an OID would be looked up in another store than the catalog''s', -- unsupported.StoreNumber
             HINT = 'Give the object''s name, or ask the catalog in a statement of its own.';
     END IF;
     RETURN given;

@@ -9,7 +9,7 @@ BEGIN
     IF cleave.is_broadcast() OR cleave.is_relay() OR NOT EXISTS (SELECT FROM cleave.split) THEN
         RETURN NULL;
     ELSIF NOT ((SELECT first FROM cleave.meta) AND cleave.is_router() AND current_setting('transaction_isolation') = 'read committed') THEN
-        PERFORM cleave.doom('0A000', format('this write to %s would reach one store only', TG_RELID::regclass),
+        PERFORM cleave.doom('0A000', format('this write to %s would reach one store only', TG_RELID::regclass), -- unsupported.ReferenceTable
             'Send it to a router at READ COMMITTED, in a statement that uses no other table.');
     END IF;
     PERFORM pg_advisory_xact_lock(hashtextextended('cleave reference', 0)); -- or each of two copies could undo the other's write

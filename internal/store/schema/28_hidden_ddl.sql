@@ -12,7 +12,7 @@ CREATE TABLE cleave.hidden_ddl (
 
 CREATE FUNCTION cleave.refuse_hidden_ddl(command text, object text) RETURNS void LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
 BEGIN
-    PERFORM cleave.doom('0A000', format('%s of %s would reach one store only', command, object),
+    PERFORM cleave.doom('0A000', format('%s of %s would reach one store only', command, object), -- unsupported.NotRepeated, unsupported.Temporary
         'Send it as a statement of its own, or run it in a function that is called before the transaction commits.');
 END $$;
 
@@ -152,7 +152,7 @@ BEGIN
             FROM pg_sequence WHERE seqrelid = c.oid)
         ELSE pg_relation_size(c.oid) > 0 AND NOT EXISTS (SELECT FROM pg_trigger WHERE tgrelid = c.oid AND tgname = 'cleave_guard') END;
     IF stranded IS NOT NULL THEN
-        RAISE feature_not_supported USING
+        RAISE feature_not_supported USING -- unsupported.OneStoreDDL
             MESSAGE = format('a function in store "%s" cannot both make and use %s, which belongs in another', (SELECT store FROM cleave.meta), stranded),
             HINT = 'Use it in a later statement.';
     END IF;

@@ -23,14 +23,14 @@ BEGIN
         JOIN pg_publication p ON p.oid = publication
     LOOP
         IF added.own THEN
-            RAISE feature_not_supported USING MESSAGE = format('publication %I would publish cleave''s own tables, and stop its subscribers', added.pubname),
+            RAISE feature_not_supported USING MESSAGE = format('publication %I would publish cleave''s own tables, and stop its subscribers', added.pubname), -- unsupported.Publication
                 HINT = 'Use FOR TABLES IN SCHEMA with your own schemas, or a list of tables.';
         END IF;
         IF EXISTS (SELECT FROM cleave.placements, cleave.coming_group(relation) grp LEFT JOIN cleave.authority a ON a.group_id = grp
             WHERE relation = added.relation AND NOT cleave.owns(grp)
             AND (peer <> '' AND cleave.is_hushed() AND NOT cleave.serves_router()) IS NOT TRUE) -- as a mover readies one for a flip
         THEN
-            RAISE feature_not_supported USING
+            RAISE feature_not_supported USING -- unsupported.NotOwned
                 MESSAGE = format('store "%s" does not own table %s, so it cannot publish it', (SELECT store FROM cleave.meta), added.relation),
                 HINT = 'Connect to the store that owns it with cleave psql STORE, publish it there, and subscribe there.';
         END IF;
@@ -45,7 +45,7 @@ BEGIN
     FOR sent IN SELECT pubname, parent FROM pg_publication, pg_get_publication_tables(pubname) t, unnest(parents) parent
         WHERE pubtruncate AND parse_ident(parent) IN (parse_ident(t.relid::regclass::text), parse_ident(pg_partition_root(t.relid)::text))
     LOOP
-        RAISE feature_not_supported USING
+        RAISE feature_not_supported USING -- unsupported.Unpublished
             MESSAGE = format('publication %I would send the TRUNCATE of %s without that of its child in another store', sent.pubname, sent.parent), HINT = 'Use DELETE.';
     END LOOP;
 END $$;

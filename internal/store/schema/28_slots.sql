@@ -34,7 +34,7 @@ BEGIN
     IF pg_backend_pid() IN (SELECT pid FROM pg_stat_get_wal_senders()) AND current_setting('cleave.routed', true) IS NULL
         AND current_setting('synchronous_standby_names') <> '' AND current_setting('application_name') <> 'cleave node'
     THEN
-        RAISE feature_not_supported USING MESSAGE = 'a store of several nodes takes logical replication only through a router, since a failover would lose the slot',
+        RAISE feature_not_supported USING MESSAGE = 'a store of several nodes takes logical replication only through a router, since a failover would lose the slot', -- unsupported.Reader
             HINT = format('Connect to the routers with options=--cleave.store=%s. The slot stays as it is.', (SELECT store FROM cleave.meta));
     END IF;
 END $$;

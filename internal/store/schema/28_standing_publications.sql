@@ -75,7 +75,7 @@ BEGIN
         IF NOT EXISTS (SELECT FROM pg_publication p, pg_get_publication_tables(pubname) t JOIN cleave.placements ON relation = t.relid
             WHERE p.oid = put.publication AND group_id = put.grp AND put.relation NOT IN (relation, coalesce(pg_partition_root(relation), relation)))
         THEN
-            RAISE feature_not_supported USING MESSAGE = format('table %s lives in another store, so the publication of its schema would get none of its changes', put.relation),
+            RAISE feature_not_supported USING MESSAGE = format('table %s lives in another store, so the publication of its schema would get none of its changes', put.relation), -- unsupported.NotOwned
                 HINT = 'Use a schema that is not published, and publish the table in the store that owns it.';
         END IF;
     END LOOP;
@@ -93,7 +93,7 @@ BEGIN
         OR (SELECT relhastriggers OR relhasrules OR relhasindex OR relhassubclass OR relrowsecurity OR relchecks > 0 FROM pg_class WHERE oid = rel)
         OR EXISTS (SELECT FROM pg_attrdef WHERE adrelid = rel UNION ALL SELECT FROM pg_statistic_ext WHERE stxrelid = rel) -- code, which must not get these rights
     THEN
-        RAISE feature_not_supported USING MESSAGE = format('a publication of table %s would not get its first rows', rel),
+        RAISE feature_not_supported USING MESSAGE = format('a publication of table %s would not get its first rows', rel), -- unsupported.Unpublished
             HINT = 'Make it WITH NO DATA, and then insert them.';
     END IF;
     OPEN written FOR EXECUTE format('SELECT coalesce(t.*) AS whole FROM %s t', rel);
@@ -146,7 +146,7 @@ BEGIN
         RETURN;
     END IF;
     IF TG_TAG = 'ALTER PUBLICATION' AND EXISTS (SELECT FROM cleave.unpublished JOIN pg_publication p ON p.oid = publication) THEN
-        RAISE feature_not_supported USING MESSAGE = 'this publication stands for all tables, or for all of a schema, so nothing can be taken out of it',
+        RAISE feature_not_supported USING MESSAGE = 'this publication stands for all tables, or for all of a schema, so nothing can be taken out of it', -- unsupported.Publication
             HINT = 'Make another with the tables that you want.';
     END IF;
     PERFORM cleave.publish_first_rows(objid) FROM pg_event_trigger_ddl_commands() WHERE command_tag IN ('CREATE TABLE AS', 'SELECT INTO');

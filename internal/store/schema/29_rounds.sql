@@ -109,7 +109,7 @@ BEGIN
     END LOOP;
     PERFORM pg_catalog.set_config('cleave.timing', '', true);
     IF cleave.untimed_writes(timing, headed) OPERATOR(pg_catalog.<>) (CASE WHEN headed THEN untimed ELSE without END) THEN
-        RAISE feature_not_supported USING MESSAGE = 'a deferred trigger has fired a deferrable one, and the router cannot tell when that is due',
+        RAISE feature_not_supported USING MESSAGE = 'a deferred trigger has fired a deferrable one, and the router cannot tell when that is due', -- unsupported.DeferredChain
             HINT = 'Send SET CONSTRAINTS as a statement of its own, and end a procedure that commits with COMMIT.';
     END IF;
 END $$;

@@ -25,7 +25,7 @@ SET search_path = pg_catalog, pg_temp SET jit = off AS $$
 BEGIN
     PERFORM cleave.require_token(token), cleave.count_reads(token), set_config('cleave.counts_locks', locks, true);
     IF NOT current_setting('track_counts')::boolean THEN
-        RAISE feature_not_supported USING MESSAGE = 'cleave cannot see which sequences dynamic SQL uses while track_counts is off';
+        RAISE feature_not_supported USING MESSAGE = 'cleave cannot see which sequences dynamic SQL uses while track_counts is off'; -- unsupported.Setting
     END IF;
     PERFORM set_config('cleave.uses', (SELECT coalesce(jsonb_object_agg(relation, uses), '{}')::text FROM cleave.unsealed_uses), true);
 END $$;

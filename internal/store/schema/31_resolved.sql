@@ -31,6 +31,12 @@ BEGIN
     END IF;
 END $$;
 
+-- Returns some types with the fields of those that are rows in their place.
+CREATE FUNCTION cleave.without_rows(types oid[]) RETURNS oid[] LANGUAGE plpgsql STABLE SET search_path = pg_catalog, pg_temp SET jit = off AS $$
+BEGIN
+    RETURN ARRAY(SELECT coalesce(atttypid, t.oid) FROM pg_type t LEFT JOIN pg_attribute ON attrelid = typrelid AND attnum > 0 AND NOT attisdropped WHERE t.oid = ANY (types));
+END $$;
+
 -- Whether a publication has the table, or a partition of it.
 CREATE FUNCTION cleave.is_published(rel regclass) RETURNS boolean LANGUAGE plpgsql STABLE SET search_path = pg_catalog, pg_temp SET jit = off AS $$
 BEGIN

@@ -210,6 +210,15 @@ LANGUAGE sql STABLE SET search_path = pg_catalog, pg_temp AS $$
         concat(array_to_string(fields, ', '), CASE WHEN bulk THEN ' FROM cleave_inserted' END) listed
 $$;
 
+-- A trigger's test for an update that leaves the outbox key as it was. Each expression is compiled anew in every transaction,
+-- so the key is not printed for this if its values say as much.
+CREATE FUNCTION cleave.keeps_key(layout jsonb) RETURNS text LANGUAGE sql IMMUTABLE SET search_path = pg_catalog, pg_temp AS $$
+    SELECT CASE WHEN bool_and(c @> '{"exact": true, "builtin": true}')
+        THEN string_agg(format('%s OPERATOR(pg_catalog.=) %s', cleave.printed_field(c, 'OLD'), cleave.printed_field(c, 'NEW')), ' AND ')
+        ELSE format('TG_OP OPERATOR(pg_catalog.=) ''UPDATE'' AND %s OPERATOR(pg_catalog.=) %s', cleave.outbox_key(layout, 'OLD'), cleave.outbox_key(layout, 'NEW')) END
+    FROM jsonb_array_elements(nullif(layout->'key', 'null')) c
+$$;
+
 -- Each table has a function of its own, so that its plans are cached. A search_path would be a sixth of its cost, so it qualifies every name,
 -- but for the inserted rows' columns: PostgreSQL would take relation.name for a call of anyone's function once the column had gone.
 CREATE FUNCTION cleave.create_capture(group_id int, rel oid, layout jsonb) RETURNS void LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
@@ -228,17 +237,19 @@ BEGIN
             cleave.capture_statement(group_id, rel, ARRAY[old_key, '-1', 'OLD.ctid'], false));
     ELSE
         rest := format($body$
-                key pg_catalog.text := CASE WHEN TG_OP OPERATOR(pg_catalog.=) 'DELETE' THEN %1$s ELSE %2$s END;
             BEGIN
-                IF TG_LEVEL OPERATOR(pg_catalog.=) 'STATEMENT' THEN
-                    %3$s
-                    RETURN NULL;
-                ELSIF TG_OP OPERATOR(pg_catalog.=) 'UPDATE' AND %1$s OPERATOR(pg_catalog.<>) capture.key THEN
-                    %4$s
+                IF (%s) IS NOT TRUE THEN
+                    IF TG_LEVEL OPERATOR(pg_catalog.=) 'STATEMENT' THEN
+                        %s
+                        RETURN NULL;
+                    ELSIF TG_OP OPERATOR(pg_catalog.<>) 'INSERT' THEN
+                        %s
+                        IF TG_OP OPERATOR(pg_catalog.=) 'DELETE' THEN RETURN NULL; END IF;
+                    END IF;
                 END IF;
-                %5$s$body$,
-            old_key, new_key, cleave.capture_statement(group_id, rel, ARRAY[cleave.outbox_key(layout, NULL)], true),
-            cleave.capture_statement(group_id, rel, ARRAY[old_key], false), cleave.capture_statement(group_id, rel, '{capture.key}', false));
+                %s$body$,
+            cleave.keeps_key(layout), cleave.capture_statement(group_id, rel, ARRAY[cleave.outbox_key(layout, NULL)], true),
+            cleave.capture_statement(group_id, rel, ARRAY[old_key], false), cleave.capture_statement(group_id, rel, ARRAY[new_key], false));
     END IF;
     EXECUTE format('CREATE OR REPLACE FUNCTION cleave.capture_%s() RETURNS trigger LANGUAGE plpgsql SECURITY DEFINER %s AS %L; '
         'REVOKE ALL ON FUNCTION cleave.capture_%1$s FROM PUBLIC', rel, cleave.pin_settings(printed), format($body$
@@ -338,7 +349,7 @@ DECLARE
     view   boolean := latest ? 'view'; -- which takes no trigger
     armed  boolean := view OR cleave.is_armed(rel, latest);
     touched boolean := NOT view AND cleave.printed_columns(latest) IS DISTINCT FROM cleave.printed_columns(prior);
-    rekeyed boolean := touched AND cleave.outbox_key(latest, 't') IS DISTINCT FROM cleave.outbox_key(prior, 't');
+    rekeyed boolean := touched AND (cleave.outbox_key(latest, 't'), cleave.keeps_key(latest)) IS DISTINCT FROM (cleave.outbox_key(prior, 't'), cleave.keeps_key(prior));
     relabelled boolean := EXISTS (
         SELECT FROM jsonb_path_query(latest, '$.columns[*] ? (@.labels.type() == "object")') now JOIN jsonb_array_elements(prior->'columns') was ON was->'num' = now->'num'
         WHERE NOT now->'labels' @> (was->'labels'));
@@ -354,23 +365,23 @@ BEGIN
         PERFORM cleave.disarm_capture(rel) WHERE rekeyed;
         RETURN false;
     ELSIF EXISTS (SELECT FROM cleave.captured c WHERE c.relation = rel AND c.group_id <> $1) THEN
-        RAISE feature_not_supported USING
+        RAISE feature_not_supported USING -- unsupported.TwoMoves
             MESSAGE = format('table %s is moving with another group, or that move is still being tidied up', rel::regclass),
             HINT = 'Wait until that move has ended.';
     ELSIF lossy IS NOT NULL THEN
-        RAISE feature_not_supported USING
+        RAISE feature_not_supported USING -- unsupported.Uncopied
             MESSAGE = format('column %s of table %s has the type %s, whose values a copy could change', lossy->>'name', rel::regclass, lossy->>'type'),
             HINT = 'Give it the type text, or a plain xml or tsquery.';
     ELSIF eager IS NOT NULL THEN
-        RAISE feature_not_supported USING
+        RAISE feature_not_supported USING -- unsupported.Uncopied
             MESSAGE = format('trigger %I on %s fires in the replica role, so it would fire again for each row copied', eager, rel::regclass),
             HINT = 'Use plain ENABLE TRIGGER until the move is finished.';
     ELSIF (SELECT relpersistence FROM pg_class WHERE oid = rel) = 'u' THEN
-        RAISE feature_not_supported USING
+        RAISE feature_not_supported USING -- unsupported.Uncopied
             MESSAGE = format('table %s is unlogged, so a crash would empty one of its two copies unseen', rel::regclass),
             HINT = 'Make it logged first.';
     ELSIF latest->'columns' = 'null' THEN
-        RAISE feature_not_supported USING
+        RAISE feature_not_supported USING -- unsupported.Uncopied
             MESSAGE = format('table %s would have no columns while it is moved, so its rows could not be copied', rel::regclass),
             HINT = 'Keep one column until the move is finished.';
     ELSIF armed AND latest = prior THEN

@@ -29,7 +29,7 @@ BEGIN
             SELECT class, inhrelid FROM pg_inherits WHERE inhparent = id AND class = 'pg_class'::regclass) next)
     SELECT min(p.oid) INTO code FROM reached JOIN pg_proc p ON (p.tableoid, p.oid) = (class, id) WHERE NOT pg_has_role(proowner, login, 'MEMBER');
     IF code IS NOT NULL OR current_setting('transaction_isolation') <> 'read committed' AND NOT (SELECT cleave.is_latest('cleave.catalog', ctid) FROM cleave.catalog) THEN
-        RAISE feature_not_supported USING
+        RAISE feature_not_supported USING -- unsupported.Refresh
             MESSAGE = format('materialized view %s reads another store, and %s would run with the rights of %I', rel, coalesce('function ' || code, 'new code'), login),
             HINT = format('Log in as %s to refresh it.', owner);
     END IF;
@@ -47,17 +47,17 @@ BEGIN
     ELSIF pg_has_role(caller, view.relowner, 'USAGE') IS NOT TRUE AND current_setting('server_version_num')::int < 170000 THEN
         RAISE insufficient_privilege USING MESSAGE = format('must be owner of materialized view %s', view.relname);
     ELSIF pg_has_role(caller, view.relowner, 'USAGE') IS NOT TRUE THEN
-        RAISE feature_not_supported USING MESSAGE = format('materialized view %s reads another store, so it takes its owner''s rights to refresh it', rel);
+        RAISE feature_not_supported USING MESSAGE = format('materialized view %s reads another store, so it takes its owner''s rights to refresh it', rel); -- unsupported.Refresh
     END IF;
     PERFORM cleave.require_trusted_code(rel, login);
     IF NOT (SELECT bool_and(has_table_privilege(view.relowner, rel, p)) FROM unnest('{SELECT,INSERT,DELETE}'::text[]) p) THEN
-        RAISE feature_not_supported USING MESSAGE = format('materialized view %s reads another store, so its owner needs SELECT, INSERT and DELETE on it', rel),
+        RAISE feature_not_supported USING MESSAGE = format('materialized view %s reads another store, so its owner needs SELECT, INSERT and DELETE on it', rel), -- unsupported.Refresh
             HINT = format('Run GRANT ALL ON %s TO %s.', rel, view.relowner::regrole);
     ELSIF gently THEN
         EXECUTE format('ANALYZE %s', rel); -- the one command that locks out other refreshes, admits readers, and is no schema change
     END IF;
     IF gently AND NOT (SELECT relispopulated FROM pg_class WHERE oid = rel) THEN
-        RAISE feature_not_supported USING MESSAGE = 'CONCURRENTLY cannot be used when the materialized view is not populated';
+        RAISE feature_not_supported USING MESSAGE = 'CONCURRENTLY cannot be used when the materialized view is not populated'; -- unsupported.AsPostgreSQL
     ELSIF gently AND NOT EXISTS (SELECT FROM pg_index WHERE indrelid = rel AND indisunique AND indisvalid AND indpred IS NULL AND indexprs IS NULL) THEN
         RAISE object_not_in_prerequisite_state USING MESSAGE = format('cannot refresh materialized view "%s" concurrently', rel),
             HINT = 'Give it a unique index on plain columns, with no WHERE.';

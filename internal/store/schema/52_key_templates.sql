@@ -177,16 +177,16 @@ CREATE TABLE IF NOT EXISTS cleave.key_{id}_lock ();
 
 -- A migration may replace these functions while one waits for its table, whose names it spells. So the first to use a table locks it,
 -- and calls its successor if this one has gone by then.
-CREATE FUNCTION cleave.key_{id}_of_{edition}() RETURNS void LANGUAGE sql AS '';
+CREATE OR REPLACE FUNCTION cleave.key_{id}_of_{edition}() RETURNS void LANGUAGE sql AS '';
 
-CREATE FUNCTION cleave.key_{id}_children(text[]) RETURNS TABLE (key text, {child_fields})
+CREATE OR REPLACE FUNCTION cleave.key_{id}_children(text[]) RETURNS TABLE (key text, {child_fields})
 LANGUAGE plpgsql STABLE ROWS 1 SET search_path = pg_catalog, pg_temp {settings} AS $body$
 #variable_conflict use_column
 BEGIN
     RETURN QUERY SELECT key, {read_child} FROM unnest($1) key;
 END $body$;
 
-CREATE FUNCTION cleave.key_{id}_parents(text[], text[] DEFAULT NULL) RETURNS TABLE (key text, {parent_fields})
+CREATE OR REPLACE FUNCTION cleave.key_{id}_parents(text[], text[] DEFAULT NULL) RETURNS TABLE (key text, {parent_fields})
 LANGUAGE plpgsql STABLE ROWS 1 SET search_path = pg_catalog, pg_temp {settings} AS $body$
 #variable_conflict use_column
 BEGIN
@@ -196,7 +196,7 @@ END $body$;
 -- Returns the children's keys whose parent is missing, or present but touched by another transaction. With no
 -- transaction prepared before the rows are read, nothing can be committed elsewhere and unseen here, and so settled.
 -- Given a transaction id, it also says which parents are as young as that, with a null key if they are in no other doubt.
-CREATE FUNCTION cleave.key_{id}_probe(text, text[], shared boolean, replicated text DEFAULT '')
+CREATE OR REPLACE FUNCTION cleave.key_{id}_probe(text, text[], shared boolean, replicated text DEFAULT '')
 RETURNS TABLE (key text, present boolean, settled boolean, young boolean)
 LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp SET row_security = off SET plan_cache_mode = force_generic_plan AS $body$
 #variable_conflict use_column
@@ -233,7 +233,7 @@ BEGIN{parent_guard}
 END $body$;
 
 -- Locks the parents of these children's keys as PostgreSQL would, and returns the keys that have none.
-CREATE FUNCTION cleave.key_{id}_pin(text, text[]) RETURNS SETOF text
+CREATE OR REPLACE FUNCTION cleave.key_{id}_pin(text, text[]) RETURNS SETOF text
 LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp SET row_security = off SET plan_cache_mode = force_generic_plan AS $body$
 BEGIN{parent_guard}
     PERFORM cleave.require_token($1);
@@ -250,7 +250,7 @@ BEGIN{parent_guard}
 END $body$;
 
 -- Returns the parents' keys that no row has now.
-CREATE FUNCTION cleave.key_{id}_gone(text, text[]) RETURNS SETOF text
+CREATE OR REPLACE FUNCTION cleave.key_{id}_gone(text, text[]) RETURNS SETOF text
 LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp SET row_security = off AS $body$
 BEGIN{parent_guard}
     PERFORM cleave.require_token($1);
@@ -268,7 +268,7 @@ END $body$;
 
 -- Returns the first of the children's keys that a row still has. The empty token stands for partly NULL keys. With $3 only
 -- the transaction's own rows count, since a key that is NOT VALID may have older orphans.
-CREATE FUNCTION cleave.key_{id}_written(text, text[], boolean DEFAULT false) RETURNS TABLE (key text, relation oid)
+CREATE OR REPLACE FUNCTION cleave.key_{id}_written(text, text[], boolean DEFAULT false) RETURNS TABLE (key text, relation oid)
 LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp SET row_security = off AS $body$
 BEGIN{child_guard}
     PERFORM cleave.require_token($1);
@@ -281,7 +281,7 @@ BEGIN{child_guard}
 END $body$;
 
 -- Returns every key that a child has, for validation.
-CREATE FUNCTION cleave.key_{id}_in_use(text) RETURNS SETOF text
+CREATE OR REPLACE FUNCTION cleave.key_{id}_in_use(text) RETURNS SETOF text
 LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp SET row_security = off {settings} AS $body$
 BEGIN{child_guard}
     PERFORM cleave.require_token($1);
@@ -290,7 +290,7 @@ BEGIN{child_guard}
 END $body$;
 
 -- Takes the locks of a batch's children, which fire no trigger, and returns the keys whose locks are not free.
-CREATE FUNCTION cleave.key_{id}_share(text, text[]) RETURNS SETOF text
+CREATE OR REPLACE FUNCTION cleave.key_{id}_share(text, text[]) RETURNS SETOF text
 LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $body$
 BEGIN
     PERFORM cleave.require_token($1);
@@ -304,7 +304,7 @@ END $body$;
 --
 -- SQL cannot see whose lock a row has, or how strong. But FOR UPDATE skips the rows of others, and leaves xmax alone only if the
 -- transaction has that lock already. A row that it has since updated has lost that trace, and counts if it has any lock.
-CREATE FUNCTION cleave.key_{id}_held(text, tid[], boolean) RETURNS SETOF text
+CREATE OR REPLACE FUNCTION cleave.key_{id}_held(text, tid[], boolean) RETURNS SETOF text
 LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp SET row_security = off {settings} AS $body$
 #variable_conflict use_variable
 DECLARE
@@ -338,7 +338,7 @@ BEGIN{parent_guard}
 END $body$;
 
 -- Waits for those who have written children of these parents, or of any, and keeps others from doing so.
-CREATE FUNCTION cleave.key_{id}_exclude(text, text[]) RETURNS void
+CREATE OR REPLACE FUNCTION cleave.key_{id}_exclude(text, text[]) RETURNS void
 LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $body$
 DECLARE
     locks bigint := cleave.key_setting('cleave.key_exclusions') + coalesce(cardinality($2), 0);
@@ -362,7 +362,7 @@ BEGIN
 END $body$;
 
 -- Returns those of the parents' keys that have a child under way, unless a writer of many holds them all.
-CREATE FUNCTION cleave.key_{id}_busy(text, text[]) RETURNS SETOF text
+CREATE OR REPLACE FUNCTION cleave.key_{id}_busy(text, text[]) RETURNS SETOF text
 LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $body$
 DECLARE
     busy text[];
@@ -379,7 +379,7 @@ END $body$;
 
 -- Returns the first of the parents' keys that has a child. Above READ COMMITTED, a child that has gone or changed since the snapshot
 -- does not count, as in PostgreSQL. If it still has the key, the next function finds it.
-CREATE FUNCTION cleave.key_{id}_referenced(text, text[]) RETURNS SETOF text
+CREATE OR REPLACE FUNCTION cleave.key_{id}_referenced(text, text[]) RETURNS SETOF text
 LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp SET row_security = off AS $body$
 #variable_conflict use_variable
 DECLARE
@@ -414,7 +414,7 @@ END $body$;
 -- row that is not certainly the former, and whether it is certainly the latter.
 --
 -- Its id in xmax does not prove the former, since a new version inherits FOR KEY SHARE from the old. But that lock lets FOR SHARE pass.
-CREATE FUNCTION cleave.key_{id}_unseen(text, text[], xid, xid) RETURNS TABLE (key text, certain boolean)
+CREATE OR REPLACE FUNCTION cleave.key_{id}_unseen(text, text[], xid, xid) RETURNS TABLE (key text, certain boolean)
 LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp SET row_security = off SET lock_timeout = '1s' AS $body$
 #variable_conflict use_variable
 DECLARE
@@ -441,7 +441,7 @@ END $body$;
 
 -- Runs as the child's owner under the session's search_path. See cleave.act_on_children. The body checks that
 -- the table has not changed hands. It passes over the children that have gone since the snapshot, as key_N_referenced does.
-CREATE FUNCTION cleave.key_{id}_act(text[], text[]) RETURNS void LANGUAGE plpgsql SECURITY DEFINER AS $body$
+CREATE OR REPLACE FUNCTION cleave.key_{id}_act(text[], text[]) RETURNS void LANGUAGE plpgsql SECURITY DEFINER AS $body$
 #variable_conflict use_column
 DECLARE
     cleave_seen record;
@@ -479,7 +479,7 @@ BEGIN{action_guard}
 END $body$;
 REVOKE ALL ON FUNCTION cleave.key_{id}_act FROM PUBLIC;
 
-CREATE FUNCTION cleave.key_{id}_act_as_caller(text[], text[]) RETURNS void LANGUAGE plpgsql AS $body$
+CREATE OR REPLACE FUNCTION cleave.key_{id}_act_as_caller(text[], text[]) RETURNS void LANGUAGE plpgsql AS $body$
 #variable_conflict use_column
 BEGIN
     IF $2 IS NULL THEN

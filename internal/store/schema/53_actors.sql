@@ -32,7 +32,7 @@ END $$;
 CREATE FUNCTION cleave.keep_actor(rel regclass, writing boolean) RETURNS void LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
 BEGIN
     IF cleave.lends_actor(rel, writing) THEN
-        RAISE feature_not_supported USING
+        RAISE feature_not_supported USING -- unsupported.KeyRole
             MESSAGE = format('table %s has FORCE ROW LEVEL SECURITY, so in a split database its code would pass the policies of other owners'' tables', rel),
             HINT = CASE WHEN writing THEN 'Change the children first.'
                 ELSE 'Make the functions in its indexes, checks and statistics SECURITY DEFINER, with no default arguments.' END;

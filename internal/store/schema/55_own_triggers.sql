@@ -15,12 +15,12 @@ BEGIN
             RAISE insufficient_privilege USING MESSAGE = 'only cleave may change its functions';
         END IF;
     ELSIF TG_EVENT = 'sql_drop' THEN
-        IF EXISTS (SELECT FROM pg_event_trigger_dropped_objects() WHERE original AND address_names[3] ~ '^~?cleave_') THEN
+        IF EXISTS (SELECT FROM pg_event_trigger_dropped_objects() WHERE original AND address_names[3] ~ '^(~|[AQ]_)?cleave_') THEN
             RAISE insufficient_privilege USING MESSAGE = 'only cleave may drop its triggers';
         END IF;
     ELSIF EXISTS (
         SELECT FROM pg_event_trigger_ddl_commands() c JOIN pg_trigger t ON t.oid = c.objid JOIN pg_proc f ON f.oid = t.tgfoid
-        WHERE c.classid = 'pg_trigger'::regclass AND (f.pronamespace = 'cleave'::regnamespace OR t.tgname ~ '^~?cleave_'))
+        WHERE c.classid = 'pg_trigger'::regclass AND (f.pronamespace = 'cleave'::regnamespace OR t.tgname ~ '^(~|[AQ]_)?cleave_'))
     THEN
         RAISE insufficient_privilege USING MESSAGE = 'only cleave may make a trigger of its own functions, or one named cleave_...';
     END IF;

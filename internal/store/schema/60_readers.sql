@@ -1,7 +1,6 @@
 -- Gives each role that owns a view a function that opens cursors as that role, for cleave.read_as, and each that owns a table one that queries
 -- under its caller's snapshot, for cleave.scan. It takes them from the others. FORCE ROW LEVEL SECURITY takes one more role, so such a table counts
 -- only if a view, a policy or a column's privileges can lead to a scan.
--- The role owns the function too, and could make it run as its caller or under another path, so the body checks.
 CREATE FUNCTION cleave.provide_readers() RETURNS void LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
 DECLARE
     r record;
@@ -22,19 +21,30 @@ BEGIN
                     UNION ALL SELECT FROM pg_attribute WHERE attrelid = c.oid AND attacl IS NOT NULL))
             GROUP BY relowner, relforcerowsecurity
         ), wanted AS (
-            SELECT owner, job, pg_get_userbyid(owner) AS role, job || '_as_' || md5(pg_get_userbyid(owner)) AS name FROM owners
+            SELECT owner, pg_get_userbyid(owner) AS role, job || '_as_' || md5(pg_get_userbyid(owner)) AS name FROM owners
         ), present AS (
             SELECT proowner AS owner, proname::text AS name FROM pg_proc
             WHERE pronamespace = 'cleave'::regnamespace AND (proname LIKE 'read\_as\_%' OR proname LIKE 'scan\_as\_%')
         )
-        SELECT name, job, role FROM wanted w FULL JOIN present p USING (owner, name) WHERE w.name IS NULL OR p.name IS NULL
+        SELECT name, role FROM wanted w FULL JOIN present p USING (owner, name) WHERE w.name IS NULL OR p.name IS NULL
         ORDER BY role NULLS FIRST
     LOOP
-        PERFORM cleave.run_own_ddl(CASE WHEN r.role IS NULL THEN format('DROP FUNCTION cleave.%I', r.name) ELSE format(
-            'CREATE FUNCTION cleave.%1$I%2$s LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS %3$L; '
-            'REVOKE ALL ON FUNCTION cleave.%1$I FROM PUBLIC; ALTER FUNCTION cleave.%1$I OWNER TO %4$I', r.name,
-            CASE r.job WHEN 'read' THEN '(c refcursor, query text, arguments text[], OUT value text) STABLE' ELSE '(c refcursor, query text, arguments jsonb[], OUT value text[]) STABLE' END,
-            format($body$
+        IF r.role IS NULL THEN
+            PERFORM cleave.run_own_ddl(format('DROP FUNCTION cleave.%I', r.name));
+        ELSE
+            PERFORM cleave.write_reader(r.name, r.role);
+        END IF;
+    END LOOP;
+END $$;
+
+-- The role owns the function too, and could make it run as its caller or under another path, so the body checks.
+CREATE FUNCTION cleave.write_reader(name text, role name) RETURNS void LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
+BEGIN
+    PERFORM cleave.run_own_ddl(format(
+        'CREATE OR REPLACE FUNCTION cleave.%1$I%2$s LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS %3$L; '
+        'REVOKE ALL ON FUNCTION cleave.%1$I FROM PUBLIC; ALTER FUNCTION cleave.%1$I OWNER TO %4$I', name,
+        CASE WHEN name ^@ 'read' THEN '(c refcursor, query text, arguments text[], OUT value text) STABLE' ELSE '(c refcursor, query text, arguments jsonb[], OUT value text[]) STABLE' END,
+        format($body$
             BEGIN
                 IF current_user OPERATOR(pg_catalog.<>) %L THEN
                     RAISE object_not_in_prerequisite_state USING MESSAGE = 'a function of cleave''s no longer runs as its owner';
@@ -43,10 +53,9 @@ BEGIN
                 ELSE
                     OPEN c NO SCROLL FOR EXECUTE query USING arguments;
                 END IF;
-            END $body$, r.role), r.role) END);
-    END LOOP;
+            END $body$, role), role));
 END $$;
-REVOKE ALL ON FUNCTION cleave.provide_readers FROM PUBLIC;
+REVOKE ALL ON FUNCTION cleave.provide_readers, cleave.write_reader FROM PUBLIC;
 
 -- Whose rights a scan of a table has. Planning it runs the functions in the table's indexes, checks and statistics, and no earlier look
 -- could rule those out: CREATE STATISTICS waits for no reader, and an old snapshot does not show it. Null if that role has no scanner, no access or too much.
@@ -64,7 +73,7 @@ DECLARE
 BEGIN
     IF scanner IS NULL THEN
         PERFORM cleave.keep_actor(rel, false);
-        RAISE feature_not_supported USING MESSAGE = format('a write that reads other stores cannot check table %s as its owner', rel),
+        RAISE feature_not_supported USING MESSAGE = format('a write that reads other stores cannot check table %s as its owner', rel), -- unsupported.Recheck
             HINT = 'Grant the owner SELECT on it and USAGE on its schema, or use REPEATABLE READ.';
     END IF;
     EXECUTE format('SELECT %s(NULL, $1, $2)', scanner) INTO result USING query, keys;

@@ -46,7 +46,7 @@ END $$;
 CREATE FUNCTION cleave.known_source(name text, source text) RETURNS text LANGUAGE plpgsql STABLE PARALLEL SAFE COST 10000 AS $$
 BEGIN
     IF source OPERATOR(pg_catalog.=) '' THEN
-        RAISE 'a router cannot tell the source of %, which a function may have given its first value', name USING ERRCODE = 'feature_not_supported', HINT = 'Send SET or RESET for it.';
+        RAISE 'a router cannot tell the source of %, which a function may have given its first value', name USING ERRCODE = 'feature_not_supported', HINT = 'Send SET or RESET for it.'; -- unsupported.SettingSource
     END IF;
     RETURN source;
 END $$;

@@ -30,6 +30,7 @@ const (
 	ReleaseOfFormat8  = "0af667e"
 	ReleaseOfFormat9  = "f9c5100"
 	ReleaseOfFormat10 = "6b39bc2"
+	ReleaseOfFormat11 = "d156896"
 )
 
 //go:embed releases

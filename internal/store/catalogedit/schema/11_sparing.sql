@@ -15,7 +15,7 @@ BEGIN
     END IF;
     IF cleave.spared_functions() <> '{}' AND current_setting('transaction_read_only') = 'off' THEN -- or they can write nothing
         IF NOT EXISTS (SELECT FROM pg_event_trigger WHERE evtname = '~cleave_login' AND evtenabled = 'A') THEN
-            RAISE feature_not_supported USING MESSAGE = 'a router cannot log in while the event trigger ~cleave_login is disabled';
+            RAISE feature_not_supported USING MESSAGE = 'a router cannot log in while the event trigger ~cleave_login is disabled'; -- unsupported.Unwatched
         END IF;
         UPDATE pg_proc SET prosrc = cleave.empty_source() || encode(convert_to(prosrc, 'UTF8'), 'hex') WHERE oid = ANY (cleave.spared_functions());
     END IF;

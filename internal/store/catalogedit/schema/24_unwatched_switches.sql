@@ -34,7 +34,7 @@ BEGIN
     IF NOT EXISTS (SELECT FROM pg_event_trigger WHERE evtname IN ('cleave_ddl', 'cleave_drop') AND age(xmin) <= 0) THEN -- it was the application's own
         DELETE FROM cleave.strays WHERE (command, doubt) = (NEW.command, NEW.doubt);
     ELSIF EXISTS (SELECT FROM pg_event_trigger WHERE evtname IN ('cleave_ddl', 'cleave_drop') AND age(xmin) <= 0 AND evtenabled <> 'A') THEN
-        RAISE feature_not_supported USING MESSAGE = 'cleave''s event triggers cannot stay disabled, since the database is in several stores',
+        RAISE feature_not_supported USING MESSAGE = 'cleave''s event triggers cannot stay disabled, since the database is in several stores', -- unsupported.Unwatched
             HINT = 'Give them ENABLE ALWAYS again in the same transaction.';
     ELSE
         UPDATE cleave.catalog SET version = version + 1 WHERE (SELECT first FROM cleave.meta);

@@ -37,7 +37,7 @@ BEGIN
         WHERE subenabled ORDER BY group_id
     LOOP
         IF NOT cleave.owns(s.group_id) THEN
-            RAISE feature_not_supported USING
+            RAISE feature_not_supported USING -- unsupported.NotOwned
                 MESSAGE = format('store "%s" does not own table %s, so subscription %I cannot write it', (SELECT store FROM cleave.meta), s.relation, s.subname),
                 HINT = concat('Connect to the store that owns it with cleave psql STORE, and subscribe there.',
                     CASE TG_TAG WHEN 'CREATE SUBSCRIPTION' THEN ' Use the slot that this has made in the publisher, with create_slot = false, or drop it.' END);

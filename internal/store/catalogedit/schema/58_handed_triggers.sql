@@ -3,17 +3,19 @@
 -- Each AFTER trigger of such a table gets a condition that is false while cleave.handing is set, and an internal stand-in that
 -- fires only then, and tells the router of the event. So PostgreSQL still decides what fires, and in which order. Any other
 -- statement fires the triggers themselves, and meets the guards if they use another store.
+--
+-- Once a router has asked, a table's BEFORE triggers for each row have the same under cleave.heading. See 58_headed_triggers.sql.
 
 -- Returns a trigger's stored condition without cleave's part.
 CREATE FUNCTION cleave.own_condition(tree text) RETURNS text LANGUAGE sql IMMUTABLE STRICT
-RETURN CASE WHEN tree ~ '^\{COALESCE[^}]* 99 108 101 97 118 101 46 104 97 110 100 105 110 103 \]\}' -- the setting's name
+RETURN CASE WHEN tree ~ '^\{COALESCE[^}]* 99 108 101 97 118 101 46 104 (97 110|101 97) 100 105 110 103 \]\}' -- the setting's name
     THEN substring(tree FROM '^(?:[^}]*\}){7} (.*)\) :location -?\d+\}$') ELSE tree END;
 
--- Values pass between the stores as text, which must read back the same.
+-- Values pass between the stores as text, which must read back the same. A name that could be a variable's is taken for that.
 CREATE FUNCTION cleave.require_exact_text() RETURNS boolean LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
 BEGIN
-    IF current_setting('extra_float_digits')::int < 1 OR current_setting('array_nulls') <> 'on' THEN
-        RAISE feature_not_supported USING MESSAGE = 'code that uses several stores needs extra_float_digits above 0, and array_nulls';
+    IF current_setting('extra_float_digits')::int < 1 OR current_setting('array_nulls') <> 'on' OR current_setting('plpgsql.variable_conflict') <> 'error' THEN
+        RAISE feature_not_supported USING MESSAGE = 'code that uses several stores needs extra_float_digits above 0, array_nulls, and plpgsql.variable_conflict = error'; -- unsupported.StoredCode
     END IF;
     RETURN true;
 END $$;
@@ -32,6 +34,19 @@ BEGIN
     RETURN (current_setting('cleave.handing', true) = cleave.time_signature('handing ' || pg_backend_pid())) IS TRUE;
 END $$;
 
+-- Has the stand-ins fire and say nothing, for an insert that was deferred, and whose triggers its router has run already.
+CREATE FUNCTION cleave.skip_triggers(given text) RETURNS void LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
+BEGIN
+    PERFORM cleave.require_token(given);
+    EXECUTE 'SELECT FROM cleave.mould';
+    given := set_config('cleave.handing', cleave.time_signature('skipping ' || pg_backend_pid()), true);
+END $$;
+
+CREATE FUNCTION cleave.is_skipping() RETURNS boolean LANGUAGE plpgsql STABLE SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
+BEGIN
+    RETURN (current_setting('cleave.handing', true) = cleave.time_signature('skipping ' || pg_backend_pid())) IS TRUE;
+END $$;
+
 -- The stand-ins' function. Its last argument is the trigger's name. It has its caller's rights, and concat calls no cast.
 CREATE FUNCTION cleave.note_trigger() RETURNS trigger LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
 DECLARE
@@ -41,9 +56,12 @@ DECLARE
 BEGIN
     GET DIAGNOSTICS stack = PG_CONTEXT;
     IF NOT cleave.is_handing() THEN
+        IF cleave.is_skipping() THEN
+            RETURN NULL;
+        END IF;
         PERFORM cleave.doom('42501', 'only a cleave router may set cleave.handing', 'Reset it.');
     ELSIF strpos(stack, E'\n') > 0 THEN
-        PERFORM cleave.doom('0A000', format('a function has written %I.%I inside a statement whose triggers use several stores', TG_TABLE_SCHEMA, TG_TABLE_NAME),
+        PERFORM cleave.doom('0A000', format('a function has written %I.%I inside a statement whose triggers use several stores', TG_TABLE_SCHEMA, TG_TABLE_NAME), -- unsupported.StoredCode
             'Write that table in a statement of its own, or in an AFTER trigger.');
     END IF;
     IF TG_LEVEL = 'ROW' THEN
@@ -57,18 +75,30 @@ BEGIN
         new_text := (SELECT concat(coalesce(array_agg(cleave_new.*), '{}')) FROM cleave_new);
     END IF;
     RAISE INFO USING ERRCODE = 'CL050', MESSAGE = json_build_object(
-        'Schema', TG_TABLE_SCHEMA, 'Table', TG_TABLE_NAME, 'Operation', TG_OP, 'Role', current_user, 'Arguments', TG_ARGV, 'Old', old_text, 'New', new_text);
-    RETURN NULL;
+        'Schema', TG_TABLE_SCHEMA, 'Table', TG_TABLE_NAME, 'Operation', TG_OP, 'Role', current_user, 'Arguments', TG_ARGV, 'Old', old_text, 'New', new_text,
+        'Before', TG_WHEN = 'BEFORE');
+    RETURN CASE WHEN TG_WHEN = 'BEFORE' AND TG_OP = 'DELETE' THEN OLD WHEN TG_WHEN = 'BEFORE' THEN NEW END;
 END $$;
 
--- The triggers that can be handed over, each with a name for its stand-in that sorts as its own does, and changes with its definition.
+-- Ends the RETURNING list of a function's write, so that its router knows how far that has come if it fails.
+CREATE FUNCTION cleave.note_row() RETURNS boolean LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
+BEGIN
+    RAISE INFO USING ERRCODE = 'CL052';
+    RETURN true;
+END $$;
+
+-- The triggers that can be handed over, each with a name for its stand-in that changes with its definition. It sorts as its own does
+-- among the others, and among the triggers that check keys, whether PostgreSQL's or cleave_key_*.
+-- A partitioned table's row triggers fire only as their copies on its partitions.
 CREATE FUNCTION cleave.handed_triggers(rel oid) RETURNS TABLE (trigger oid, stand_in name, enabled "char") LANGUAGE sql STABLE SET search_path = pg_catalog, pg_temp AS $$
-    SELECT t.oid, concat('cleave_after_', to_char(row_number() OVER (ORDER BY tgname), 'FM0000'), '_',
+    SELECT t.oid, concat(CASE WHEN tgtype & 2 <> 0 THEN 'cleave_after_' WHEN tgname < 'PK_ConstraintTrigger' THEN 'A_cleave_'
+        WHEN tgname < 'RI_ConstraintTrigger' THEN 'Q_cleave_' ELSE 'cleave_later_' END, to_char(row_number() OVER (ORDER BY tgname), 'FM0000'), '_',
         CASE WHEN tgoldtable IS NOT NULL THEN 'old_' END, CASE WHEN tgnewtable IS NOT NULL THEN 'new_' END,
         left(md5(concat_ws(' ', t.oid, tgname, tgtype, tgattr, encode(tgargs, 'hex'), cleave.own_condition(tgqual::text), tgqual::text = cleave.own_condition(tgqual::text))), 16))::name,
         tgenabled
     FROM pg_trigger t JOIN pg_proc f ON f.oid = tgfoid JOIN pg_class c ON c.oid = tgrelid
-    WHERE tgrelid = rel AND relkind = 'r' AND NOT relispartition AND NOT tgisinternal AND NOT tgdeferrable AND tgtype & 66 = 0 AND tgtype & 32 = 0
+    WHERE tgrelid = rel AND (relkind = 'r' OR relkind = 'p' AND tgtype & 1 = 0) AND NOT tgisinternal AND NOT tgdeferrable AND tgtype & 96 = 0
+        AND (tgtype & 2 = 0 OR tgtype & 1 = 1 AND EXISTS (SELECT FROM pg_trigger WHERE (tgrelid, tgname) = (rel, 'cleave_before_end')))
         AND pronamespace <> 'cleave'::regnamespace
 $$;
 
@@ -86,13 +116,13 @@ END $$;
 -- The catalog's users go on seeing the application's own conditions.
 CREATE FUNCTION cleave.hide_conditions() RETURNS void LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
 BEGIN
-    IF cleave.claim_built_in('pg_get_triggerdef(oid)') THEN
+    IF cleave.claim_built_in('pg_get_triggerdef(oid)') OR NOT EXISTS (SELECT FROM pg_proc WHERE proname = 'cleave_trigger' AND prosrc ~ 'an\|ea') THEN
         PERFORM cleave.add_helpers($ddl$
             CREATE OR REPLACE FUNCTION pg_catalog.cleave_own_condition(text) RETURNS pg_node_tree LANGUAGE internal STRICT AS 'byteasend';
             CREATE OR REPLACE FUNCTION pg_catalog.cleave_trigger(definition text) RETURNS text LANGUAGE plpgsql IMMUTABLE STRICT PARALLEL SAFE
             SET search_path = pg_catalog, pg_temp AS $body$
             DECLARE
-                part text := $re$ WHEN \(COALESCE\(NULLIF\(\(?"?current_setting"?\('cleave\.handing'::"?text"?, true\) = ''::"?text"?\)?, true\), $re$;
+                part text := $re$ WHEN \(COALESCE\(NULLIF\(\(?"?current_setting"?\('cleave\.h(?:an|ea)ding'::"?text"?, true\) = ''::"?text"?\)?, true\), $re$;
             BEGIN
                 RETURN regexp_replace(regexp_replace(definition, part || 'true\)\)', ''), part || '(.*)\)\) EXECUTE FUNCTION ', ' WHEN (\1) EXECUTE FUNCTION ');
             END $body$ $ddl$);
@@ -119,8 +149,9 @@ BEGIN
     END LOOP;
     PERFORM cleave.hide_conditions(), cleave.keep_triggers(rel);
     FOR t IN SELECT g.* FROM cleave.handed_triggers(rel) JOIN pg_trigger g ON g.oid = trigger LOOP
-        added := (cleave.add_triggers(rel, $ddl$CREATE TRIGGER cleave_after AFTER INSERT ON cleave.mould
-            WHEN (COALESCE(NULLIF(current_setting('cleave.handing', true) = '', true), true)) EXECUTE FUNCTION cleave.note_trigger()$ddl$))[1];
+        added := (cleave.add_triggers(rel, format($ddl$CREATE TRIGGER cleave_after AFTER INSERT ON cleave.mould
+            WHEN (COALESCE(NULLIF(current_setting(%L, true) = '', true), true)) EXECUTE FUNCTION cleave.note_trigger()$ddl$,
+            CASE WHEN t.tgtype & 2 = 0 THEN 'cleave.handing' ELSE 'cleave.heading' END)))[1];
         blank := (SELECT tgqual::text FROM pg_trigger WHERE oid = added);
         own := coalesce(t.tgqual::text, cleave.own_condition(blank));
         UPDATE pg_trigger SET tgqual = cleave_own_condition(concat(substring(blank FROM '^(?:[^}]*\}){7} '), own, ') :location -1}')) WHERE oid = t.oid;
@@ -139,7 +170,7 @@ END $$;
 -- Follows DDL, which has shut out the writers of any table whose triggers it has changed.
 CREATE FUNCTION cleave.follow_triggers(scope oid[]) RETURNS void LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
 BEGIN
-    PERFORM cleave.stand_in_for_triggers(rel) FROM unnest(scope) rel
+    PERFORM cleave.stand_in_for_triggers(rel) FROM (SELECT unnest(scope) UNION SELECT relid FROM unnest(scope) root, pg_partition_tree(root)) family (rel)
     WHERE EXISTS (SELECT FROM pg_trigger WHERE tgrelid = rel AND tgfoid = 'cleave.note_trigger'::regproc OFFSET 0);
 END $$;
 

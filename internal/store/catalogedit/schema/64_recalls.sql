@@ -20,7 +20,7 @@ BEGIN
     PERFORM set_config('cleave.recallable', names, true);
 EXCEPTION WHEN object_not_in_prerequisite_state THEN
     IF coalesce((SELECT format('%s.%I', relnamespace::regnamespace, relname) FROM pg_class WHERE oid = seq), 'lastval') = ANY (string_to_array(names, E'\n')) THEN
-        PERFORM cleave.doom('0A000', 'currval and lastval in stored code see only what their own transaction has drawn in their own store',
+        PERFORM cleave.doom('0A000', 'currval and lastval in stored code see only what their own transaction has drawn in their own store', -- unsupported.Currval
             'Pass the value in from the statement, or take it from RETURNING.');
     END IF;
 END $$;

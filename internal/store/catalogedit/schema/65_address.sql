@@ -20,7 +20,7 @@ DECLARE
     setting text := current_setting('cleave.client', true);
 BEGIN
     IF left(setting, 64) IS DISTINCT FROM coalesce(cleave.time_signature('client ' || substr(setting, 65)), 'none') THEN
-        PERFORM cleave.doom('0A000', 'this store has not been told the client''s address',
+        PERFORM cleave.doom('0A000', 'this store has not been told the client''s address', -- unsupported.ClientAddress
             'Call inet_client_addr() or inet_client_port() outside any procedure that commits, and not after RESET ALL.');
     END IF;
     RETURN substr(setting, 65);

@@ -101,7 +101,7 @@ END $$;
 CREATE FUNCTION cleave.admit_sessions(stack text) RETURNS bigint LANGUAGE plpgsql STABLE SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
 BEGIN
     IF NOT cleave.asks_only_of_itself(cleave.dynamic_statement(stack)) THEN
-        PERFORM cleave.doom('0A000', format('dynamic SQL would see only the sessions and locks of store %s', (SELECT store FROM cleave.meta)),
+        PERFORM cleave.doom('0A000', format('dynamic SQL would see only the sessions and locks of store %s', (SELECT store FROM cleave.meta)), -- unsupported.OtherSessions
             'Ask for them in a statement of its own, and pass them as a value. For its own session, write pid = pg_backend_pid().');
     END IF;
     RETURN 0;
@@ -110,7 +110,7 @@ END $$;
 CREATE FUNCTION cleave.admit_log(stack text) RETURNS bigint LANGUAGE plpgsql STABLE SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
 BEGIN
     IF cleave.dynamic_statement(stack) IS NOT NULL THEN
-        PERFORM cleave.doom('0A000', format('dynamic SQL would get a position in the log of store %s, and clients know only the first store''s', (SELECT store FROM cleave.meta)),
+        PERFORM cleave.doom('0A000', format('dynamic SQL would get a position in the log of store %s, and clients know only the first store''s', (SELECT store FROM cleave.meta)), -- unsupported.StoreNumber
             'Get it in a statement of its own and pass it as a value.');
     END IF;
     RETURN 0;
@@ -128,8 +128,18 @@ BEGIN
     IF (CASE WHEN rel IS NULL THEN EXISTS (SELECT FROM cleave.placements WHERE NOT cleave.owns(group_id))
         ELSE EXISTS (SELECT FROM cleave.placements_in(ARRAY[rel]) WHERE kind <> 'S' AND NOT cleave.owns(group_id)) END)
     THEN
-        PERFORM cleave.doom('0A000', 'dynamic SQL would get sizes or statistics from one store only',
+        PERFORM cleave.doom('0A000', 'dynamic SQL would get sizes or statistics from one store only', -- unsupported.Statistics
             'Send its query by itself. A function may ask for the size of a table that it names.');
+    END IF;
+    RETURN 0;
+END $$;
+
+-- pg_stats and its kin call row_security_active. By then they have locked their catalog, which tells them from its other callers.
+CREATE FUNCTION cleave.admit_columns(stack text) RETURNS bigint LANGUAGE plpgsql STABLE SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
+BEGIN
+    IF cleave.dynamic_statement(stack) IS NOT NULL THEN
+        PERFORM cleave.admit_statistics(stack) FROM pg_locks
+        WHERE pid = pg_backend_pid() AND relation IN ('pg_statistic'::regclass, 'pg_statistic_ext_data'::regclass);
     END IF;
     RETURN 0;
 END $$;
@@ -144,9 +154,10 @@ BEGIN
         FROM (VALUES
             ('sessions', '^pg_(lock_status|stat_get_(activity|backend_idset)|\w*blocking_pids|(cancel|terminate)_backend)$'),
             ('log', '^pg_(current_wal_\w*lsn|switch_wal|create_restore_point|control_checkpoint)$'),
+            ('columns', '^row_security_active$'),
             ('statistics', '^pg_((database|tablespace)_size|stat_get_(numscans|lastscan|tuples_\w+|(live|dead)_tuples|blocks_\w+|(mod|ins)_since_\w+|'
                 '(auto)?(vacuum|analyze)_count|(last|total)_(auto)?(vacuum|analyze)_time))$')) s (subject, names)
-        WHERE s.subject = 'statistics' OR NOT (SELECT first FROM cleave.meta)
+        WHERE s.subject IN ('columns', 'statistics') OR NOT (SELECT first FROM cleave.meta)
     LOOP
         CONTINUE WHEN built_ins = '{}';
         PERFORM cleave.add_helpers(format($ddl$

@@ -17,7 +17,7 @@ END $$;
 -- The planner would not put a volatile function in the place of a stable one.
 CREATE FUNCTION cleave.refuse_keyword() RETURNS text LANGUAGE plpgsql STABLE PARALLEL SAFE AS $$
 BEGIN
-    PERFORM cleave.doom('0A000', 'system_user is a name to the first store, and a keyword to this one', 'In dynamic SQL, write it in double quotes.');
+    PERFORM cleave.doom('0A000', 'system_user is a name to the first store, and a keyword to this one', 'In dynamic SQL, write it in double quotes.'); -- unsupported.Keyword
 END $$;
 
 REVOKE ALL ON FUNCTION cleave.follow_keywords FROM PUBLIC;

@@ -1,0 +1,1 @@
+CREATE TABLE cleave.long_leases (granted boolean NOT NULL);
