@@ -75,6 +75,7 @@ const (
 	Wrote       = "CL009" // a statement that was sent as a read has written; nothing was applied
 	KeyNote     = "CL002" // a foreign-key stand-in's note to the router
 	TriggerNote = "CL050" // a trigger's stand-in tells the router of an event
+	RowNote     = "CL052" // cleave.note_row tells it that a row has been stored
 	Outplanned  = "CL040" // a note that the schema may be later than a statement's plan
 )
 

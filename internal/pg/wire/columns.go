@@ -7,7 +7,7 @@ import (
 
 	"github.com/jackc/pgx/v5/pgproto3"
 
-	"cleave/internal/pg/sqlstate"
+	"cleave/internal/pg/unsupported"
 )
 
 // Promise is what a client has been told of a statement's rows. It binds only a query with the same text.
@@ -17,7 +17,7 @@ type Promise struct {
 }
 
 // ErrResultType is PostgreSQL's refusal of a prepared statement whose columns have changed.
-var ErrResultType = sqlstate.Errorf(sqlstate.Unsupported, "cached plan must not change result type")
+var ErrResultType = unsupported.AsPostgreSQL.Errorf("cached plan must not change result type")
 
 func init() { ErrResultType.Routine = revalidation } // drivers look for it
 

@@ -12,6 +12,7 @@ import (
 	"golang.org/x/text/encoding/simplifiedchinese"
 
 	"cleave/internal/pg/sqlstate"
+	"cleave/internal/pg/unsupported"
 )
 
 // SQL is UTF-8 inside cleave, because the parser takes nothing else, and so are names, settings and messages. They are
@@ -44,7 +45,7 @@ func Decode(text, name string) (string, error) {
 		return text, nil
 	}
 	if encodings[name] == nil {
-		e := sqlstate.Errorf(sqlstate.Unsupported, "a router reads only ASCII statements in encoding %s", name)
+		e := unsupported.Encoding.Errorf("a router reads only ASCII statements in encoding %s", name)
 		e.Hint = "Send other text as a parameter, or set client_encoding to UTF8."
 		return "", e
 	}

@@ -15,6 +15,7 @@ type Read struct {
 	Query     *Query  // nil if its session is to get no answer
 	Describe  bool
 	Shareable bool // an equal one could be given its answer
+	Prunes    bool // its values may spare its plan some partitions
 }
 
 // isTwin says whether one run can answer both.

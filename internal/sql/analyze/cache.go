@@ -18,11 +18,12 @@ const (
 //
 // An entry that is used moves to the young generation. When that is full, the old one is dropped.
 type Cache struct {
-	catalog      *catalog.Catalog
-	bodies       sync.Map // *catalog.Function -> body
-	keptKeywords sync.Map // by function
-	hands        bool
-	handing      func() *Cache
+	catalog          *catalog.Catalog
+	bodies           sync.Map // *catalog.Function -> body
+	keptKeywords     sync.Map // by function
+	hands            bool
+	heads            bool
+	handing, heading func() *Cache
 
 	Copies sync.Map // lets another package keep its work on a function
 
@@ -50,6 +51,7 @@ type entry struct {
 type part struct {
 	begin, end int // counts of the semicolons before it starts and before it ends
 	plan       *Plan
+	fresh      *Plan // a copy without memos, if it may outlast its catalog
 }
 
 // NewCache returns an empty cache.
@@ -59,7 +61,7 @@ func NewCache(c *catalog.Catalog) *Cache {
 		columnNames: sync.OnceValue(func() map[string]holdings { return columnNames(c) }),
 	}
 	cache.code, cache.hasXminView = sync.OnceValue(cache.findCode), sync.OnceValue(cache.findXminView)
-	cache.handing = sync.OnceValue(cache.newHanding)
+	cache.handing, cache.heading = sync.OnceValue(cache.newHanding), sync.OnceValue(cache.newHeading)
 	cache.idSources = sync.OnceValue(cache.findIDSources)
 	cache.pidUses, cache.storedTime = sync.OnceValue(cache.findPIDUses), sync.OnceValue(cache.findStoredTime)
 	return cache
@@ -194,6 +196,9 @@ func (c *Cache) analyze(sql string, path []string) (parts []part, pinned []int, 
 				p.plan.values = append(p.plan.values, n)
 			}
 			literals++
+		}
+		if p.plan.mayOutlast() {
+			parts[len(parts)-1].fresh = new(*p.plan)
 		}
 	}
 	return parts, pinned, nil

@@ -15,8 +15,31 @@ func (c *Cache) newHanding() *Cache {
 	return handing
 }
 
+// Heading is Handing for the BEFORE triggers of each row too.
+func (c *Cache) Heading() *Cache { return c.heading() }
+
+func (c *Cache) newHeading() *Cache {
+	heading := c.newHanding()
+	heading.heads = true
+	return heading
+}
+
+// Heads says whether a plan leaves BEFORE triggers to the router.
+func (p *Plan) Heads() bool {
+	return slices.ContainsFunc(p.Handed, func(t Trigger) bool { return t.Before })
+}
+
+// keepBeforeTriggers spares most statements a look at those.
+func (a *analysis) keepBeforeTriggers() {
+	p := a.plan
+	tables := slices.Concat(p.Writes, p.Locks, p.Reads, p.Sequences)
+	if !slices.ContainsFunc(tables, func(table *catalog.Relation) bool { return table.Group != tables[0].Group }) {
+		p.BeforeTriggers = nil
+	}
+}
+
 func (a *analysis) hands(s scope, t *catalog.Trigger) bool {
-	return a.cache.hands && s.own && !s.stored && !t.Before && !t.Instead && !t.Deferrable && t.Events&catalog.Truncate == 0
+	return a.cache.hands && s.own && !s.stored && (!t.Before || t.Row && a.cache.heads) && !t.Instead && !t.Deferrable && t.Events&catalog.Truncate == 0
 }
 
 // MayInsert says whether the statement may add rows to one of its Writes.

@@ -7,7 +7,6 @@ import (
 	pg "github.com/pganalyze/pg_query_go/v6"
 	"github.com/pganalyze/pg_query_go/v6/parser"
 	"google.golang.org/protobuf/proto"
-	"google.golang.org/protobuf/reflect/protoreflect"
 
 	"cleave/internal/pg/sqlstate"
 )
@@ -124,22 +123,6 @@ func Walk(m proto.Message, visit func(proto.Message) bool) {
 	if m.ProtoReflect().IsValid() && visit(m) {
 		Children(m, func(child proto.Message) { Walk(child, visit) })
 	}
-}
-
-// Children calls visit for each message directly inside m.
-func Children(m proto.Message, visit func(proto.Message)) {
-	m.ProtoReflect().Range(func(field protoreflect.FieldDescriptor, v protoreflect.Value) bool {
-		switch {
-		case field.Message() == nil:
-		case field.IsList():
-			for i := range v.List().Len() {
-				visit(v.List().Get(i).Message().Interface())
-			}
-		default:
-			visit(v.Message().Interface())
-		}
-		return true
-	})
 }
 
 // Unwrap returns the message that a node holds, or nil.

@@ -103,10 +103,11 @@ type Plan struct {
 	Unproven []*catalog.ForeignKey
 	Keys     []*catalog.ForeignKey // that it checks or sets off
 
-	Changes       []Change  // its deletes and updates, and those of its functions, but not what foreign keys make of them
-	Actions       []Change  // what they do make of them
-	AfterTriggers []Trigger // that it may fire and that cannot be deferred
-	Handed        []Trigger // those of them that a router runs, and that the rest of the plan leaves out; see Cache.Handing
+	Changes        []Change  // its deletes and updates, and those of its functions, but not what foreign keys make of them
+	Actions        []Change  // what they do make of them
+	AfterTriggers  []Trigger // that it may fire and that cannot be deferred
+	BeforeTriggers []Trigger // those for each row that it may fire, if it uses several groups
+	Handed         []Trigger // those of them that a router runs, and that the rest of the plan leaves out; see Cache.Handing
 
 	Opaque        bool // may touch tables that are not listed
 	MayWrite      bool // may change data or schema; using a sequence or taking a lock does not count

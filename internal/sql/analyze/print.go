@@ -8,12 +8,12 @@ import (
 	"google.golang.org/protobuf/proto"
 	"google.golang.org/protobuf/reflect/protoreflect"
 
-	"cleave/internal/pg/sqlstate"
+	"cleave/internal/pg/unsupported"
 )
 
 // errPrint is no passing fault, so its client must not be told to try again.
 func errPrint(why string) error {
-	e := sqlstate.Errorf(sqlstate.Unsupported, "the router must rewrite this statement, and cannot print it: %s", why)
+	e := unsupported.Syntax.Errorf("the router must rewrite this statement, and cannot print it: %s", why)
 	e.Hint = "Write it another way, as with 'A'::bpchar for char 'A'."
 	return e
 }

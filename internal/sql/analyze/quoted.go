@@ -22,6 +22,8 @@ var (
 	quotedCursor      = regexp.MustCompile(`(?i)['$;]\s*(fetch|move|close)\s|\bcurrent\s+of\b`)
 	quotedLargeObject = regexp.MustCompile(`(?i)\bpg_(largeobject|logical_emit_message)`)
 	quotedInspector   = regexp.MustCompile(`(?i)\b(` + strings.Join(inspectors, "|") + `)\b`)
+	quotedSettings    = regexp.MustCompile(`(?i)\bpg_settings\b`)
+	quotedSource      = regexp.MustCompile(`(?i)\b(source|reset_val)\b`)
 	catchesNoCursor   = regexp.MustCompile(`(?i)\binvalid_cursor_name\b|'34000'`)
 )
 
@@ -30,6 +32,11 @@ func QuotesLock(text string) bool { return quotedLock.MatchString(text) }
 
 // QuotesRowLock does the same for a lock that keeps a row from being updated, and may leave it unchanged.
 func QuotesRowLock(text string) bool { return quotedRowLock.MatchString(text) }
+
+// QuotesSettingSource does the same for the columns of pg_settings that would describe a pooled connection.
+func QuotesSettingSource(text string) bool {
+	return quotedSettings.MatchString(text) && quotedSource.MatchString(text) && !onlyDefines(text)
+}
 
 // QuotedFact returns the State.HiddenFact that such a text speaks of. A store refuses the others by itself, since a function gives them.
 func QuotedFact(text string) (fact string) {
@@ -101,11 +108,15 @@ func (a *analysis) quoted(b body) {
 		a.plan.HiddenLock = a.plan.HiddenLock || b.opaque && QuotesLock(text)
 		a.plan.State.MakesUnseen = a.plan.State.MakesUnseen || b.opaque && QuotesMaking(text)
 		a.plan.State.HidesRowLock = a.plan.State.HidesRowLock || b.opaque && QuotesRowLock(text)
-		a.plan.Notifies = a.plan.Notifies || b.opaque && QuotesNotify(text)
+		if b.opaque && QuotesNotify(text) {
+			a.notifies()
+		}
 		a.plan.LargeObjects = a.plan.LargeObjects || b.opaque && quotedLargeObject.MatchString(text)
 		if b.opaque {
 			a.hidesTimings(QuotedTimings(text))
 			a.hidesFact(QuotedFact(text))
+			a.hidesSettings = a.hidesSettings || quotedSettings.MatchString(text) && !onlyDefines(text)
+			a.namesSource = a.namesSource || QuotesSettingSource(text)
 			a.plan.State.Inspects = cmp.Or(a.plan.State.Inspects, quotedInspector.FindString(text))
 			a.plan.State.HiddenPages = cmp.Or(a.plan.State.HiddenPages, quotedPages.FindString(text))
 			a.plan.State.Statements = append(a.plan.State.Statements, QuotedStatements(text)...)

@@ -289,16 +289,21 @@ func (a *analysis) triggers(s scope, r *catalog.Relation, events catalog.Event, 
 		if fired == 0 || fired == catalog.Update && t.Columns != nil && !sets(columns, t.Columns) {
 			continue
 		}
+		rewrites = rewrites || t.Row && t.Before
 		if a.depend(s, t.When, false); a.hands(s, t) {
 			add(&a.plan.Handed, Trigger{r, t})
 			continue
 		}
+		outer := a.firing
+		a.firing = r
 		a.function(s, t.Function)
+		a.firing = outer
 		a.xmin.dynamic = append(a.xmin.dynamic, t.Arguments)
 		if !t.Before && !t.Instead && !t.Deferrable {
 			a.plan.AfterTriggers = append(a.plan.AfterTriggers, Trigger{r, t})
+		} else if t.Before && t.Row {
+			a.plan.BeforeTriggers = append(a.plan.BeforeTriggers, Trigger{r, t})
 		}
-		rewrites = rewrites || t.Row && t.Before
 	}
 	return rewrites
 }

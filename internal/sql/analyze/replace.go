@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"errors"
 	"slices"
+	"strconv"
 	"strings"
 
 	pg "github.com/pganalyze/pg_query_go/v6"
@@ -78,6 +79,9 @@ func ReplaceCalls(tree *pg.Node, with func(*pg.Node) (name, sql string)) (change
 
 // PrintExpression turns an expression's tree into SQL.
 func PrintExpression(expression *pg.Node) (string, error) {
+	if n := expression.GetParamRef().GetNumber(); n > 0 { // as most values of an insert are
+		return "$" + strconv.Itoa(int(n)), nil
+	}
 	sql, err := Print(&pg.Node{Node: &pg.Node_SelectStmt{SelectStmt: &pg.SelectStmt{
 		TargetList: []*pg.Node{pg.MakeResTargetNodeWithVal(expression, 0)},
 		Op:         pg.SetOperation_SETOP_NONE, LimitOption: pg.LimitOption_LIMIT_OPTION_DEFAULT,

@@ -1,6 +1,7 @@
 package catalog
 
 import (
+	"cmp"
 	"regexp"
 	"slices"
 	"strings"
@@ -27,8 +28,8 @@ func (c *Catalog) followAlterations(earlier *Catalog) {
 	case altered.Version == c.Schema && c.Schema == earlier.Version+1:
 		step := alteration{from: earlier.Schema}
 		for oid, name := range altered.Tables {
-			was := earlier.Relation(oid)
-			if was == nil || !spelledOneWay.MatchString(was.Name+name) {
+			was := cmp.Or(earlier.Relation(oid), &Relation{Name: name})
+			if !spelledOneWay.MatchString(was.Name + name) {
 				return
 			}
 			step.names = append(step.names, strings.ToLower(was.Name), strings.ToLower(name))

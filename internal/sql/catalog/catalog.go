@@ -18,6 +18,7 @@ type Catalog struct {
 	Settings    []string       // the custom settings that stored code names; one that ends in a dot begins a computed name
 	Resets      []string       // the settings that it may reset; see ResetsIn
 	AsksClient  bool           // stored code may call inet_client_addr, inet_client_port or current_query
+	AsksRole    bool           // a stored expression may read a setting that FollowsRole
 	Notifies    bool           // a function of the application's may send a notification
 	TakesLocks  bool           // a function of the application's may take an advisory lock
 	LocksTables bool           // one may run LOCK
@@ -37,6 +38,7 @@ type Catalog struct {
 	recalled  recalled
 
 	alterations     []alteration // that have led to this Schema, oldest first
+	generations     int          // of earlier catalogs whose objects it may have
 	sorting         sync.Once
 	sortedFunctions []*Function
 }
@@ -146,6 +148,7 @@ type Trigger struct {
 	Columns     []*Column // of UPDATE OF
 	Row         bool
 	Before      bool
+	Conditional bool // it has WHEN
 	Instead     bool
 	Deferrable  bool
 	Deferred    bool   // at first
@@ -206,6 +209,7 @@ type Function struct {
 	Definer       string       // its owner, if it runs as that role
 	Path          []string     // its own search_path; nil if it runs under the caller's
 	Sets          []string     // the names in its SET clauses
+	Values        []string     `json:"-"` // those that they give
 	Resets        []string     `json:"-"` // see ResetsIn
 	Uses          Dependencies // of a SQL-standard body, of its arguments' defaults, or an aggregate's steps
 }
@@ -291,7 +295,10 @@ func (c *Catalog) AllFunctions() []*Function {
 }
 
 func (c *Catalog) sortFunctions() []*Function {
-	all := slices.Concat(slices.Collect(maps.Values(c.functions))...)
+	var all []*Function
+	for _, name := range slices.Sorted(maps.Keys(c.functions)) { // so that the work is the same in each run, and a statement's can be counted
+		all = append(all, c.functions[name]...)
+	}
 	slices.SortFunc(all, func(a, b *Function) int {
 		return cmp.Or(cmp.Compare(a.Schema, b.Schema), cmp.Compare(a.Name, b.Name), cmp.Compare(a.OID, b.OID))
 	})

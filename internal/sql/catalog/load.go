@@ -71,6 +71,7 @@ func Decode(text []byte, earlier *Catalog) (*Catalog, error) {
 	l.linkRules()
 	l.linkDrift()
 	c.followAlterations(earlier)
+	c.keepUnchanged(earlier)
 	return c, nil
 }
 
@@ -219,7 +220,7 @@ func (l linker) linkFunctions() {
 		l.functions[f.Name] = append(l.functions[f.Name], f)
 		for _, s := range row.Settings {
 			name, value, _ := strings.Cut(s, "=")
-			if f.Sets = append(f.Sets, name); name == "search_path" {
+			if f.Sets, f.Values = append(f.Sets, name), append(f.Values, value); name == "search_path" {
 				f.Path = SplitPath(value)
 			}
 		}

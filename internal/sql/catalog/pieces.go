@@ -8,7 +8,7 @@ import (
 	"strconv"
 )
 
-// A catalog is loaded in pieces: a relation with its indexes and all that is defined on it, a function, or all the built-in
+// A catalog is loaded in pieces: a relation with its indexes and all that is defined on it, a function, or a run of built-in
 // functions. A piece's stamp changes with any of its rows in the system catalogs. A load returns every stamp, and only the
 // pieces whose stamps the caller lacks.
 
@@ -18,7 +18,8 @@ var ErrIncomplete = errors.New("the load lacks a part of the catalog")
 // piece names one, as load.sql does.
 type piece int64
 
-const builtinFunctions piece = 1
+// A move edits a few built-in functions, and each router would take 30 ms to decode them all.
+const firstUserOID, builtinsInPiece = 16384, 128
 
 func ofRelation(oid uint32) piece { return piece(oid) * 2 }
 
@@ -72,8 +73,8 @@ func (d *dump) complete(earlier *dump) error {
 func (p part) piece() piece { return ofRelation(p.Relation) }
 
 func (f functionRow) piece() piece {
-	if f.Builtin {
-		return builtinFunctions
+	if f.OID < firstUserOID {
+		return piece(f.OID/builtinsInPiece)*2 + 1
 	}
 	return piece(f.OID)*2 + 1
 }

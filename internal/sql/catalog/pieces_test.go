@@ -44,6 +44,9 @@ func TestLoadingWhatChangedGivesTheWholeCatalog(t *testing.T) {
 		changes, all := load(known), load(nil)
 		whole, err := catalog.Decode(all, nil)
 		require.NoError(t, err)
+		if ddl == `ALTER ROLE keeper RENAME TO holder` || ddl == `ALTER FUNCTION abs(int) VOLATILE` {
+			require.NotContains(t, string(changes), "pg_advisory_lock", ddl)
+		}
 		if slices.Contains(local, ddl) {
 			require.NotContains(t, string(changes), "bystander_2", ddl)
 			_, err = catalog.Decode(changes, nil)

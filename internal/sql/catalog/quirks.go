@@ -16,3 +16,13 @@ const (
 
 // QuirksOf returns those of all types of that name.
 func (c *Catalog) QuirksOf(typeName string) Quirks { return c.quirks[typeName] }
+
+// HasDomains says whether the application has any.
+func (c *Catalog) HasDomains() bool {
+	for _, quirks := range c.quirks {
+		if quirks&IsDomain != 0 {
+			return true
+		}
+	}
+	return false
+}

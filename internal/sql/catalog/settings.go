@@ -18,17 +18,35 @@ func settingsIn(text string, uses *regexp.Regexp) (names []string) {
 	if !uses.MatchString(text) {
 		return nil
 	}
-	for _, constant := range constantBytes.FindAllStringSubmatch(text, -1) {
-		value := []byte(" '")
-		for word := range strings.FieldsSeq(constant[1]) {
-			value = append(value, byte(number(word)))
-		}
-		text += string(value)
+	for _, constant := range constantsIn(text) {
+		text += " '" + constant
 	}
 	for _, match := range settingName.FindAllStringSubmatch(text, -1) {
 		names = append(names, strings.ToLower(match[1]))
 	}
 	return names
+}
+
+// constantsIn returns a stored tree's short strings.
+func constantsIn(tree string) (all []string) {
+	for _, constant := range constantBytes.FindAllStringSubmatch(tree, -1) {
+		var value []byte
+		for word := range strings.FieldsSeq(constant[1]) {
+			value = append(value, byte(number(word)))
+		}
+		all = append(all, string(value))
+	}
+	return all
+}
+
+// FollowsRole says whether SET ROLE changes a setting. SECURITY DEFINER does not.
+func FollowsRole(setting string) bool {
+	return strings.EqualFold(setting, "role") || strings.EqualFold(setting, "is_superuser")
+}
+
+// asksRole says whether a stored tree may read such a setting.
+func asksRole(tree string) bool {
+	return readsSetting.MatchString(tree) && slices.ContainsFunc(constantsIn(tree), FollowsRole)
 }
 
 func (l linker) noteSettings(names []string) {
