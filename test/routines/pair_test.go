@@ -19,22 +19,36 @@ import (
 
 // client records all that it is told.
 type client struct {
-	t        *testing.T
-	conn     *pgconn.PgConn
-	extended bool
-	notices  []string
+	t         *testing.T
+	conn      *pgconn.PgConn
+	extended  bool
+	notices   []string
+	mayBeLost bool
 }
 
 func connect(t *testing.T, dsn string) *client {
-	config, err := pgconn.ParseConfig(dsn + "&timezone=UTC")
+	c, err := dial(t, dsn)
 	require.NoError(t, err)
-	c := &client{t: t}
-	config.OnNotice = func(_ *pgconn.PgConn, n *pgconn.Notice) { c.notices = append(c.notices, n.Severity+" "+n.Message) }
-	c.conn, err = pgconn.ConnectConfig(t.Context(), config)
-	require.NoError(t, err)
-	t.Cleanup(func() { _ = c.conn.Close(context.Background()) })
 	return c
 }
+
+// dial is connect for any goroutine.
+func dial(t *testing.T, dsn string) (*client, error) {
+	config, err := pgconn.ParseConfig(dsn + "&timezone=UTC")
+	if err != nil {
+		return nil, err
+	}
+	c := &client{t: t}
+	config.OnNotice = func(_ *pgconn.PgConn, n *pgconn.Notice) { c.notices = append(c.notices, n.Severity+" "+n.Message) }
+	if c.conn, err = pgconn.ConnectConfig(t.Context(), config); err != nil {
+		return nil, err
+	}
+	t.Cleanup(func() { _ = c.conn.Close(context.Background()) })
+	return c, nil
+}
+
+// lost stands for the SQLSTATE of a broken connection.
+const lost = "lost"
 
 // run returns a statement's answer, a line for each part.
 func (c *client) run(sql string) (answer []string) {
@@ -54,6 +68,9 @@ func (c *client) run(sql string) (answer []string) {
 			c.t.Log(sql, e.Message, e.Detail)
 		}
 		return append(c.notices, strings.Join([]string{"ERROR", e.Code, e.Message, e.Hint, e.ConstraintName}, " "))
+	}
+	if err != nil && c.mayBeLost {
+		return []string{"ERROR " + lost}
 	}
 	require.NoError(c.t, err)
 	for _, r := range results {
@@ -75,9 +92,12 @@ type pair struct {
 	routed, plain *client
 }
 
-func newPair(t *testing.T) *pair {
+func newPair(t *testing.T) *pair { return newPairOf(t, clustertest.Options{}) }
+
+func newPairOf(t *testing.T, o clustertest.Options) *pair {
 	t.Parallel()
-	p := &pair{t: t, cluster: clustertest.Start(t, clustertest.Options{Stores: []string{"shared", "east", "west"}})}
+	o.Stores = []string{"shared", "east", "west"}
+	p := &pair{t: t, cluster: clustertest.Start(t, o)}
 	server := pgtest.Start(t)
 	admin := pgtest.Connect(t, server.DSN)
 	for _, sql := range []string{`CREATE ROLE app SUPERUSER LOGIN PASSWORD 'app'`, `CREATE DATABASE app TEMPLATE template0 ENCODING 'UTF8' LOCALE 'C.UTF-8'`} {
@@ -85,9 +105,9 @@ func newPair(t *testing.T) *pair {
 		require.NoError(t, err)
 	}
 	p.routed, p.plain = connect(t, p.cluster.DSN(0)), connect(t, "postgres://app:app@"+server.Addr+"/app?sslmode=disable")
-	p.must(read(t, "schema.sql"))
-	p.cluster.Run("group", "create", "east", "--owner", "east", "--tables", "orders,lines,wishes,parcels,boxes")
-	p.cluster.Run("group", "create", "west", "--owner", "west", "--tables", "stock,holds")
+	p.must(read(t, "schema.sql") + read(t, "kinds.sql") + read(t, "sale.sql"))
+	p.cluster.Run("group", "create", "east", "--owner", "east", "--tables", "orders,lines,wishes,parcels,boxes,baskets,items,turns,visits,quotes")
+	p.cluster.Run("group", "create", "west", "--owner", "west", "--tables", "stock,holds,shelves,picks,turn")
 	return p
 }
 
@@ -119,7 +139,7 @@ func (p *pair) same(sql string) {
 func (p *pair) sameRows() {
 	for _, sql := range []string{
 		`SELECT entry FROM log ORDER BY n`, `SELECT to_jsonb(o) - 'at' FROM orders o ORDER BY id`, `SELECT * FROM lines ORDER BY id`,
-		`SELECT * FROM wishes ORDER BY id`, `SELECT * FROM stock ORDER BY good`, `SELECT order_id, good, quantity FROM holds ORDER BY n`,
+		`SELECT * FROM wishes ORDER BY id`, `SELECT to_jsonb(q) - 'at' FROM quotes q ORDER BY id`, `SELECT * FROM stock ORDER BY good`, `SELECT order_id, good, quantity FROM holds ORDER BY n`,
 	} {
 		p.same(sql)
 	}

@@ -1,7 +1,11 @@
 package routines_test
 
 import (
+	"fmt"
+	"net/url"
 	"strings"
+	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -81,9 +85,12 @@ func TestNoRoleSkipsOrForgesATrigger(t *testing.T) {
 			RETURN 2;
 		END $$`)
 	const skip = `PERFORM set_config('clea' || 've.handing', 'on', true);`
+	const skipRow = `PERFORM set_config('clea' || 've.heading', '{}', true);`
+	p.must(`INSERT INTO quotes (good) VALUES (1); GRANT INSERT ON quotes TO clerk`)
 	for sql, code := range map[string]string{
 		`INSERT INTO orders (id) VALUES (forge())`:                                                        "42501",
 		`DO $$ BEGIN ` + skip + ` INSERT INTO orders (id) VALUES (2); END $$`:                             "",
+		`DO $$ BEGIN ` + skipRow + ` INSERT INTO quotes (good) VALUES (1); END $$`:                        "",
 		`DO $$ BEGIN EXECUTE 'SELECT clea' || 've.hand_triggers(''guess'')'; END $$`:                      "42501",
 		`INSERT INTO orders (id, secret) VALUES (2, current_setting(concat('clea', 've.handing'), true))`: "0A000",
 	} {
@@ -94,9 +101,21 @@ func TestNoRoleSkipsOrForgesATrigger(t *testing.T) {
 		}
 	}
 
+	p.must(`CREATE ROLE guest LOGIN PASSWORD 'guest' IN ROLE clerk`)
+	guest, err := url.Parse(p.cluster.DSN(0))
+	require.NoError(t, err)
+	guest.User = url.UserPassword("guest", "guest")
+	for _, sql := range []string{`SELECT take(1)`, `INSERT INTO visits VALUES (1, 1, 1)`} {
+		session := connect(t, guest.String())
+		assert.Contains(t, session.run(sql)[0], "ERROR 0A000", sql)
+		assert.Contains(t, session.run(`SELECT current_user`), `["guest"]`)
+	}
+
 	direct := connect(t, p.cluster.StoreDSN("east"))
-	_, err := direct.conn.Exec(t.Context(), `SET ROLE clerk; SET cleave.handing = 'on'; INSERT INTO public.orders (id) VALUES (2)`).ReadAll()
+	_, err = direct.conn.Exec(t.Context(), `SET ROLE clerk; SET cleave.handing = 'on'; INSERT INTO public.orders (id) VALUES (2)`).ReadAll()
 	require.ErrorContains(t, err, "only a cleave router may set cleave.handing")
+	_, err = direct.conn.Exec(t.Context(), `SET ROLE clerk; SET cleave.heading = '{}'; INSERT INTO public.quotes (good) VALUES (1)`).ReadAll()
+	require.ErrorContains(t, err, "only a cleave router may set")
 
 	p.must(`BEGIN; SET LOCAL ROLE clerk; UPDATE orders SET code = 'c'`)
 	assert.NotContains(t, strings.Join(p.routed.run(`SELECT id, current_setting(concat('clea', 've.values'), true) FROM orders`), ""), "hidden")
@@ -108,13 +127,14 @@ func TestOtherCodeIsRefusedAndBlocksTheMove(t *testing.T) {
 	p := newPair(t)
 	const write = `BEGIN INSERT INTO log (entry) VALUES ('x'); RETURN NEW; END`
 	triggers := map[string]string{
-		"definer":  `SECURITY DEFINER AS $$ ` + write + ` $$; CREATE TRIGGER t AFTER INSERT ON %[1]s`,
-		"early":    `AS $$ ` + write + ` $$; CREATE TRIGGER t BEFORE INSERT ON %[1]s`,
+		"styled":   `SET DateStyle = German AS $$ ` + write + ` $$; CREATE TRIGGER t AFTER INSERT ON %[1]s`,
+		"early":    `AS $$ BEGIN PERFORM FROM early; ` + write + `; END $$; CREATE TRIGGER t BEFORE INSERT ON %[1]s`,
 		"deferred": `AS $$ ` + write + ` $$; CREATE CONSTRAINT TRIGGER t AFTER INSERT ON %[1]s INITIALLY DEFERRED`,
 		"mender":   `AS $$ BEGIN INSERT INTO goods VALUES (9); RETURN NEW; END $$; ALTER TABLE %[1]s ADD good int REFERENCES goods; CREATE TRIGGER t AFTER INSERT ON %[1]s`,
 		"deep":     `AS $$ BEGIN INSERT INTO log (entry) VALUES (pg_trigger_depth()); RETURN NEW; END $$; CREATE TRIGGER t AFTER INSERT ON %[1]s`,
 		"setter":   `AS $$ BEGIN PERFORM set_config('TimeZone', 'CET', true); ` + write + `; END $$; CREATE TRIGGER t AFTER INSERT ON %[1]s`,
 	}
+	p.must(`CREATE ROLE guest LOGIN`)
 	var tables []string
 	for name := range triggers {
 		p.must(`CREATE TABLE ` + name + ` (id int PRIMARY KEY)`)
@@ -133,4 +153,30 @@ func TestOtherCodeIsRefusedAndBlocksTheMove(t *testing.T) {
 	report, err := p.cluster.Try("check", "rest", "--to", "east", "--all")
 	require.Error(t, err)
 	assert.Equal(t, len(triggers), strings.Count(report, "A router cannot run it across stores"), report)
+	report, err = p.cluster.Try("check", "west", "--to", "west", "--all")
+	require.Error(t, err)
+	assert.Contains(t, report, "function public.take has SECURITY DEFINER, and login guest cannot SET ROLE to its owner")
+}
+
+func TestABeforeTriggerLosesNoUpdate(t *testing.T) {
+	p := newPair(t)
+	p.split()
+	p.must(`INSERT INTO quotes (price) VALUES (0), (0)`)
+	var done atomic.Int64
+	var clients sync.WaitGroup
+	for range 6 {
+		c := connect(t, p.cluster.DSN(0))
+		clients.Go(func() {
+			for i := range 20 {
+				c.extended = i%2 == 0
+				answer := c.run(`UPDATE quotes SET price = price + 0.01 WHERE id = 1`)
+				if assert.Equal(t, []string{"UPDATE 1"}, answer) {
+					done.Add(1)
+				}
+			}
+		})
+	}
+	clients.Wait()
+	assert.Contains(t, p.routed.run(`SELECT (100 * sum(price))::int, (SELECT count(*) FROM log WHERE entry LIKE 'BEFORE UPDATE%') FROM quotes`),
+		fmt.Sprintf(`["%d" "%[1]d"]`, done.Load()))
 }

@@ -91,7 +91,7 @@ func (e *Enforcer) checkChildren(ctx context.Context, key *catalog.ForeignKey, t
 			return false, err
 		}
 		if len(rows) > 0 {
-			return false, e.orphanError(ctx, key, string(rows[0][0]), string(rows[0][1]))
+			return false, e.refuse(key, missing, e.orphanError(ctx, key, string(rows[0][0]), string(rows[0][1])))
 		}
 	}
 	return allFound, nil

@@ -4,6 +4,7 @@ import (
 	"context"
 	"slices"
 
+	"cleave/internal/pg/unsupported"
 	"cleave/internal/sql/analyze"
 	"cleave/internal/sql/catalog"
 )
@@ -48,6 +49,6 @@ func (e *Enforcer) refuseIfDepthShows(ctx context.Context, r *removal) error {
 	if err != nil || len(children) == 0 {
 		return err
 	}
-	return refusal("Change the children first, or put the key's tables in one group.",
+	return refusal(unsupported.KeyDepth, "Change the children first, or put the key's tables in one group.",
 		"trigger %q asks for pg_trigger_depth(), which is lower when foreign key %q acts between stores", t.Name, r.Key.Name)
 }

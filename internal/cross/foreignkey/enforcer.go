@@ -80,6 +80,7 @@ type Enforcer struct {
 	changed []*catalog.Relation // parents whose stores have changes to take
 	count   int                 // of the keys in noted
 	failure error               // of a note
+	orphans orphans             // the last that were refused
 
 	// known has parents that cannot go away before the transaction ends, other than by its own doing: those that it
 	// inserted, and those that it found while it held their lock.

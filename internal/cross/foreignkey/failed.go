@@ -2,6 +2,7 @@ package foreignkey
 
 import (
 	"context"
+	"errors"
 	"strconv"
 
 	"cleave/internal/pg/sqlstate"
@@ -24,10 +25,32 @@ func (e *Enforcer) OrphanBefore(ctx context.Context, err error) error {
 		case probeErr != nil:
 			return probeErr
 		case len(missing) > 0:
-			return e.orphanAside(ctx, w.key, missing[0])
+			return e.refuse(w.key, missing, e.orphanAside(ctx, w.key, missing[0]))
 		}
 	}
 	return err
+}
+
+// orphans are the children that a violation is for.
+type orphans struct {
+	violation error
+	notes     []string
+}
+
+func (e *Enforcer) refuse(key *catalog.ForeignKey, tokens []string, violation error) error {
+	e.orphans = orphans{violation: violation}
+	for _, token := range tokens {
+		e.orphans.notes = append(e.orphans.notes, "child "+strconv.Itoa(key.StandInID)+" "+token)
+	}
+	return violation
+}
+
+// Orphans returns the notes of the children that have no parent, if that is what an error says.
+func (e *Enforcer) Orphans(err error) []string {
+	if !errors.Is(err, e.orphans.violation) {
+		return nil
+	}
+	return e.orphans.notes
 }
 
 // apart says whether a key's parents can be looked for although the transaction has failed in the child's store.

@@ -11,6 +11,7 @@ import (
 	"github.com/jackc/pgx/v5/pgconn"
 
 	"cleave/internal/pg/sqlstate"
+	"cleave/internal/pg/unsupported"
 	"cleave/internal/sql/analyze"
 	"cleave/internal/sql/catalog"
 )
@@ -85,7 +86,7 @@ func (e *Enforcer) Ran(ctx context.Context, plan *analyze.Plan) error {
 	f := &e.functions
 	f.catches = f.catches || f.wrote && (plan.Catches || plan.Opaque && f.deep)
 	if e.hiddenTiming = e.hiddenTiming || plan.HiddenTiming; e.hiddenTiming && e.deferrable != nil {
-		return refusal("Send SET CONSTRAINTS as a statement of its own.",
+		return refusal(unsupported.SetConstraints, "Send SET CONSTRAINTS as a statement of its own.",
 			"SET CONSTRAINTS inside a function cannot reach foreign key %q between stores", e.deferrable.Name)
 	}
 	for _, w := range e.noted {
@@ -168,11 +169,11 @@ func (f *functions) explain(err error) error {
 	if v == nil || !f.catches || v.Code != sqlstate.ForeignKeyViolation && v.Code != sqlstate.RestrictViolation {
 		return err
 	}
-	return refusal("Handle the error in the application, or put the key's tables in one group.",
+	return refusal(unsupported.KeyHandler, "Handle the error in the application, or put the key's tables in one group.",
 		"an EXCEPTION block cannot catch the violation of a foreign key between stores: %s", v.Message)
 }
 
 func errInFunction(key *catalog.ForeignKey, did string, tables ...any) error {
-	return refusal("Send the statements one at a time, or put the key's tables in one group.",
+	return refusal(unsupported.KeyInFunction, "Send the statements one at a time, or put the key's tables in one group.",
 		"foreign key %q between stores is checked only when the client's statement ends, and a function "+did, append([]any{key.Name}, tables...)...)
 }

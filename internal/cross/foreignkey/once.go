@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"cleave/internal/cross/foreignkey/keyorder"
+	"cleave/internal/pg/unsupported"
 	"cleave/internal/sql/catalog"
 )
 
@@ -47,7 +48,7 @@ func operationsOf(events []keyorder.Event) (all []operation) {
 func refuseIfSplit(key *catalog.ForeignKey, own, others []operation) error {
 	for _, op := range own {
 		if t := seesStatement(op.table, op.deleted); t != nil && slices.Contains(others, op) {
-			return refusal("Change the children first, or put the key's tables in one group.",
+			return refusal(unsupported.KeyOrder, "Change the children first, or put the key's tables in one group.",
 				"trigger %q of %s fires for a whole statement, and foreign key %q between stores would change its rows in another", t.Name, op.table, key.Name)
 		}
 	}

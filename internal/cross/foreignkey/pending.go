@@ -8,6 +8,7 @@ import (
 	pg "github.com/pganalyze/pg_query_go/v6"
 
 	"cleave/internal/pg/sqlstate"
+	"cleave/internal/pg/unsupported"
 	"cleave/internal/pg/wire"
 	"cleave/internal/sql/analyze"
 	"cleave/internal/sql/catalog"
@@ -136,6 +137,6 @@ func requireDropped(ctx context.Context, key *catalog.ForeignKey, first wire.Exe
 	if err != nil || len(results[0].Rows) == 0 {
 		return err
 	}
-	return refusal("Run SET CONSTRAINTS ALL IMMEDIATE first, or change the schema before the rows.",
+	return refusal(unsupported.KeyPending, "Run SET CONSTRAINTS ALL IMMEDIATE first, or change the schema before the rows.",
 		"%s or %s would change groups while foreign key %q has deferred checks", key.Child, key.Parent, key.Name)
 }

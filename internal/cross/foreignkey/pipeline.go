@@ -90,14 +90,15 @@ func (p *Pipeline) writtenBy(statement int, key *catalog.ForeignKey) *written {
 }
 
 // Check returns the first error among the statements before end, with its statement's number. Failed lists the stores
-// that have refused a statement, and so have lost the pipeline's rows. The transaction must still be able to read parents.
-func (p *Pipeline) Check(ctx context.Context, end int, failed []*store.Store) (int, error) {
+// that have refused a statement, and so have lost the pipeline's rows. The transaction must still be able to read
+// the parents that it has written earlier, so it must have written nothing else in those that are unreadable.
+func (p *Pipeline) Check(ctx context.Context, end int, failed, unreadable []*store.Store) (int, error) {
 	if p.e.count = 0; p.e.failure != nil {
 		return 0, p.e.failure
 	}
 	slices.SortStableFunc(p.children, func(a, b numbered) int { return a.statement - b.statement })
 	p.children = slices.DeleteFunc(p.children, func(c numbered) bool { return c.statement >= end })
-	missing, err := p.missing(ctx)
+	missing, err := p.missing(ctx, unreadable)
 	if err != nil {
 		return 0, err
 	}
@@ -125,7 +126,7 @@ func (p *Pipeline) Check(ctx context.Context, end int, failed []*store.Store) (i
 }
 
 // missing looks for the parents that the statements have not inserted.
-func (p *Pipeline) missing(ctx context.Context) (map[parent]bool, error) {
+func (p *Pipeline) missing(ctx context.Context, unreadable []*store.Store) (map[parent]bool, error) {
 	var sought []*written
 	for _, c := range p.children {
 		i := slices.IndexFunc(sought, func(w *written) bool { return w.key == c.key })
@@ -145,7 +146,7 @@ func (p *Pipeline) missing(ctx context.Context) (map[parent]bool, error) {
 			continue
 		}
 		for chunk := range slices.Chunk(w.tokens, batch) {
-			tokens, err := p.e.missingParents(ctx, w.key, chunk)
+			tokens, err := p.missingParents(ctx, w.key, chunk, unreadable)
 			if err != nil {
 				return nil, err
 			}
@@ -155,6 +156,16 @@ func (p *Pipeline) missing(ctx context.Context) (map[parent]bool, error) {
 		}
 	}
 	return missing, nil
+}
+
+func (p *Pipeline) missingParents(ctx context.Context, key *catalog.ForeignKey, tokens []string, unreadable []*store.Store) ([]string, error) {
+	owner, err := p.e.tx.Owner(ctx, key.Parent)
+	if err != nil {
+		return nil, err
+	} else if slices.Contains(unreadable, owner) {
+		return p.e.missingNow(ctx, key, tokens, p.e.sharedProbe)
+	}
+	return p.e.missingParents(ctx, key, tokens)
 }
 
 // orphan returns the error for a child that had no parent. A later statement may have changed the row since.

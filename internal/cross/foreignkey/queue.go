@@ -10,6 +10,7 @@ import (
 
 	"cleave/internal/cross/foreignkey/keyorder"
 	"cleave/internal/pg/sqlstate"
+	"cleave/internal/pg/unsupported"
 	"cleave/internal/sql/analyze"
 	"cleave/internal/sql/catalog"
 )
@@ -112,7 +113,7 @@ func (e *Enforcer) checkWatchers(ctx context.Context, reach []keyorder.Event) er
 			continue
 		}
 		if w := e.watcherOf(ctx, event.Key.Child, e.queue.acted && event.Acts()); w != nil {
-			return refusal("Change the children first, or make the trigger a deferred constraint trigger.",
+			return refusal(unsupported.KeyTrigger, "Change the children first, or make the trigger a deferred constraint trigger.",
 				"trigger %q of %s uses %s, and would fire before foreign key %q between stores has reached it",
 				w.Name, w.Table, event.Key.Child, e.queue.key.Name)
 		}
@@ -175,7 +176,7 @@ func errOrder(d *keyorder.Doubt) error {
 	if d == nil {
 		return nil
 	}
-	return refusal("Change the children first, in statements of their own, or put the keys' tables in one group.",
+	return refusal(unsupported.KeyOrder, "Change the children first, in statements of their own, or put the keys' tables in one group.",
 		"the outcome may depend on the order of foreign keys %q of %s and %q of %s, which a cascade between stores cannot keep",
 		d[0].Name, d[0].Child, d[1].Name, d[1].Child)
 }

@@ -9,6 +9,7 @@ import (
 	"github.com/jackc/pgx/v5/pgconn"
 	pg "github.com/pganalyze/pg_query_go/v6"
 
+	"cleave/internal/pg/unsupported"
 	"cleave/internal/pg/wire"
 	"cleave/internal/sql/analyze"
 	"cleave/internal/sql/catalog"
@@ -165,7 +166,7 @@ func (e *Enforcer) BeforeTriggers(ctx context.Context) (found *pgconn.PgError, _
 
 // ErrMended is for such a violation that has gone since. PostgreSQL finds it only if its check comes before that trigger.
 func ErrMended(found *pgconn.PgError) error {
-	return refusal("Write the row before the commit, or put the key's tables in one group.",
+	return refusal(unsupported.KeyTrigger, "Write the row before the commit, or put the key's tables in one group.",
 		"the outcome depends on whether a deferred trigger fires before foreign key %q between stores is checked", found.ConstraintName)
 }
 

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"strconv"
 
+	"cleave/internal/pg/unsupported"
 	"cleave/internal/pg/wire"
 	"cleave/internal/sql/catalog"
 )
@@ -81,7 +82,7 @@ func (k entry) foreignKey() *catalog.ForeignKey {
 // eachInUse passes on every key that a child has, a batch at a time.
 func (e *Enforcer) eachInUse(ctx context.Context, key *catalog.ForeignKey, take func(tokens []string) error) error {
 	if e.tx.RepeatableRead() {
-		return refusal("Run it at READ COMMITTED.", "foreign key %q between stores cannot be validated on an old snapshot", key.Name)
+		return refusal(unsupported.KeyValidation, "Run it at READ COMMITTED.", "foreign key %q between stores cannot be validated on an old snapshot", key.Name)
 	}
 	declare := wire.Text(`DECLARE cleave_keys NO SCROLL CURSOR FOR `+callSQL(key, "in_use", 1), e.prober.token())
 	declare.Once = true

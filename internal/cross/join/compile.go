@@ -11,6 +11,7 @@ import (
 
 	pg "github.com/pganalyze/pg_query_go/v6"
 
+	"cleave/internal/pg/unsupported"
 	"cleave/internal/pg/wire"
 	"cleave/internal/sql/analyze"
 	"cleave/internal/sql/catalog"
@@ -54,6 +55,7 @@ type plan struct {
 
 	tallies       bool // see tally.go
 	failedTallies atomic.Int32
+	talliedUnder  atomic.Int64 // the catalog's version
 }
 
 // compiler makes one plan.
@@ -297,25 +299,25 @@ func (c *compiler) requiredHome() int {
 		reads, dynamic := routine.Reads, routine.Opaque && f.Language == "plpgsql" && !f.Drifted
 		fixed, c.readsBehindFunctions = append(fixed, reads...), c.readsBehindFunctions || reads != nil
 		if (reads != nil || dynamic) && !f.Volatile && c.Cut != nil {
-			c.fail(refusal(hintRepeatable,
+			c.fail(refusal(unsupported.StableRead, hintRepeatable,
 				"function %s reads %s, and under READ COMMITTED would not see the same moment as the other stores",
 				f.Name, cmp.Or(names(reads), "by dynamic SQL")))
 		}
 	}
 	if p.Steady != nil && c.Cut != nil {
-		c.fail(refusal(hintRepeatable,
+		c.fail(refusal(unsupported.StableRead, hintRepeatable,
 			"a default, check, rule or view that the statement writes through reads %s, and under READ COMMITTED would not see the same moment as the other stores",
 			names(p.Steady)))
 	}
 	switch stores := c.owners(fixed); {
 	case len(stores) > 1 && p.Writes == nil && len(c.owners(p.Locks)) > 1:
-		c.fail(refusal("Name one store's tables with FOR UPDATE OF, and lock the others in a statement of their own.",
+		c.fail(refusal(unsupported.TwoStores, "Name one store's tables with FOR UPDATE OF, and lock the others in a statement of their own.",
 			"one statement cannot lock rows in several stores: %s", names(p.Locks)))
 	case len(stores) > 1:
-		c.fail(refusal(hintOneStore,
+		c.fail(refusal(unsupported.TwoStores, hintOneStore,
 			"what one statement writes, locks or reaches through functions must be in one store: %s", names(fixed)))
 	case len(stores) == 1 && c.Home != Anywhere && c.Home != stores[0]:
-		c.fail(refusal(hintOneStore, "a statement that uses temporary tables, system catalogs or advisory locks "+
+		c.fail(refusal(unsupported.FirstStoreOnly, hintOneStore, "a statement that uses temporary tables, system catalogs or advisory locks "+
 			"cannot also write, lock or call functions on another store's tables: %s", names(fixed)))
 	case len(stores) == 1:
 		return stores[0]
@@ -337,6 +339,6 @@ func (c *compiler) checkSettings() {
 		last = find[*pg.FuncCall](list...)
 	}
 	if contains(func(call *pg.FuncCall) bool { return sets(call) && !slices.Contains(last, call) }, c.tree) {
-		c.fail(refusal("Change the setting in a statement of its own.", "a statement that spans stores cannot change a setting before it has read its rows"))
+		c.fail(refusal(unsupported.LateSetting, "Change the setting in a statement of its own.", "a statement that spans stores cannot change a setting before it has read its rows"))
 	}
 }

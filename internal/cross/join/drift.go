@@ -6,12 +6,13 @@ import (
 	pg "github.com/pganalyze/pg_query_go/v6"
 
 	"cleave/internal/pg/sqlstate"
+	"cleave/internal/pg/unsupported"
 	"cleave/internal/sql/analyze"
 	"cleave/internal/sql/catalog"
 )
 
 func errDrift(object any) error {
-	return refusal("Undo that change, or make it through a router too, and run cleave reconcile.",
+	return refusal(unsupported.Drift, "Undo that change, or make it through a router too, and run cleave reconcile.",
 		"DDL that bypassed the routers has changed %s in one store, so this statement cannot use it together with another store", object)
 }
 

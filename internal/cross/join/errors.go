@@ -6,7 +6,7 @@ import (
 	"github.com/jackc/pgx/v5/pgconn"
 
 	"cleave/internal/pg/literal"
-	"cleave/internal/pg/sqlstate"
+	"cleave/internal/pg/unsupported"
 )
 
 const (
@@ -15,8 +15,8 @@ const (
 	hintNarrow     = "Narrow it with a filter or a key, run it in parts, or keep its tables in one store."
 )
 
-func refusal(hint, format string, args ...any) error {
-	err := sqlstate.Errorf(sqlstate.Unsupported, format, args...)
+func refusal(kind unsupported.Kind, hint, format string, args ...any) error {
+	err := kind.Errorf(format, args...)
 	err.Hint = hint
 	return err
 }

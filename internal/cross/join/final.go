@@ -8,6 +8,7 @@ import (
 	pg "github.com/pganalyze/pg_query_go/v6"
 
 	"cleave/internal/pg/literal"
+	"cleave/internal/pg/unsupported"
 	"cleave/internal/pg/wire"
 	"cleave/internal/sql/analyze"
 	"cleave/internal/sql/catalog"
@@ -62,7 +63,7 @@ func (c *compiler) writeFinal(p *plan) {
 	c.castOwnTypes()
 	sql, err := analyze.Print(c.tree)
 	if err != nil {
-		c.fail(refusal(hintOneStore, "this statement over %s cannot be rewritten to span stores: %v", names(c.tables()), err))
+		c.fail(refusal(unsupported.Syntax, hintOneStore, "this statement over %s cannot be rewritten to span stores: %v", names(c.tables()), err))
 		return
 	}
 	p.final = c.statement(sql, slots...)
@@ -111,7 +112,7 @@ func (c *compiler) castOwnTypes() {
 
 func (c *compiler) replace(s *scan, source arraySource) {
 	if s.systemColumn != "" && !s.live {
-		c.fail(refusal("Use the table's key in its place.",
+		c.fail(refusal(unsupported.Storage, "Use the table's key in its place.",
 			"system column %s of %s cannot be read in a statement that spans stores", s.systemColumn, s.table))
 	}
 	c.refuseInspection(s)
@@ -134,7 +135,7 @@ func (s *scan) dropSettled() {
 func (c *compiler) checkAtHome(sql string, home int) {
 	away := slices.DeleteFunc(slices.Clone(c.analyze(sql).Reads), func(r *catalog.Relation) bool { return c.Owner(r) == home })
 	if len(away) > 0 {
-		c.fail(refusal(hintOneStore, "a trigger, rule, policy or function behind this statement over %s reads another store's %s",
+		c.fail(refusal(unsupported.StoredCode, hintOneStore, "a trigger, rule, policy or function behind this statement over %s reads another store's %s",
 			names(c.tables()), names(away)))
 	}
 }

@@ -7,6 +7,7 @@ import (
 
 	pg "github.com/pganalyze/pg_query_go/v6"
 
+	"cleave/internal/pg/unsupported"
 	"cleave/internal/pg/wire"
 	"cleave/internal/sql/analyze"
 	"cleave/internal/sql/catalog"
@@ -107,7 +108,7 @@ func (c *compiler) fromItem(outer *scope, left from, node *pg.Node) *item {
 		}
 		return newItem(n.Alias.GetAliasname(), renamed(c.query(outer, n.Subquery, nil), n.Alias.GetColnames()))
 	case *pg.RangeTableSample:
-		c.fail(refusal(hintOneStore, "TABLESAMPLE cannot be used in a statement that spans stores"))
+		c.fail(refusal(unsupported.Storage, hintOneStore, "TABLESAMPLE cannot be used in a statement that spans stores"))
 		return newItem("", nil)
 	case interface{ GetAlias() *pg.Alias }:
 		c.expression(outer.enter(left), node)
@@ -117,7 +118,7 @@ func (c *compiler) fromItem(outer *scope, left from, node *pg.Node) *item {
 		}
 		return newItem(name, c.functionColumns(outer.enter(left), node, n.GetAlias()))
 	}
-	c.fail(refusal(hintOneStore, "this kind of FROM item cannot be used in a statement that spans stores"))
+	c.fail(refusal(unsupported.Syntax, hintOneStore, "this kind of FROM item cannot be used in a statement that spans stores"))
 	return newItem("", nil)
 }
 
@@ -189,14 +190,14 @@ func (c *compiler) stored(s *scope, node *pg.Node) *item {
 	}
 	plan := c.analyze("TABLE " + table.Qualified)
 	if plan.MayWrite && !plan.Opaque || plan.Locks != nil {
-		c.fail(refusal(hintOneStore, "%s writes or locks rows, so it cannot be read in a statement that spans stores", table))
+		c.fail(refusal(unsupported.ThroughView, hintOneStore, "%s writes or locks rows, so it cannot be read in a statement that spans stores", table))
 	}
 	stores := c.owners(plan.Reads)
 	if len(stores) != 1 && table.Kind == catalog.View {
 		return c.inline(s, node, table, plan.Reads)
 	}
 	if len(stores) != 1 {
-		c.fail(refusal(hintOneStore, "reading %s needs tables of several stores: %s", table, names(plan.Reads)))
+		c.fail(refusal(unsupported.StoredCode, hintOneStore, "reading %s needs tables of several stores: %s", table, names(plan.Reads)))
 		return newItem(nameOf(n), unknownColumns)
 	}
 	return c.newScan(node, table, stores[0])
@@ -239,7 +240,7 @@ func (c *compiler) inline(s *scope, node *pg.Node, view *catalog.Relation, reads
 	n := node.GetRangeVar()
 	query, err := c.viewQuery(view)
 	if slices.Contains(s.views, view) {
-		err = refusal(hintOneStore, "view %s is defined in terms of itself", view)
+		err = refusal(unsupported.Syntax, hintOneStore, "view %s is defined in terms of itself", view)
 	}
 	if err != nil {
 		c.fail(err)
@@ -257,7 +258,7 @@ func (c *compiler) inline(s *scope, node *pg.Node, view *catalog.Relation, reads
 	first, private := len(c.scans), view.Owner != c.Role && c.namesPrivate(view)
 	switch {
 	case view.SecurityInvoker && private && c.within == nil:
-		c.fail(refusal("Grant USAGE on that schema, or keep the view's tables in one store.",
+		c.fail(refusal(unsupported.View, "Grant USAGE on that schema, or keep the view's tables in one store.",
 			"security_invoker view %s spans stores, and uses a schema that the caller may not", view))
 	case view.SecurityInvoker:
 	case c.within != nil || view.Owner != c.Role && (secured || private || !c.askOfView(readsAlikeQuery(view), true)):

@@ -8,6 +8,7 @@ import (
 	pg "github.com/pganalyze/pg_query_go/v6"
 	"google.golang.org/protobuf/proto"
 
+	"cleave/internal/pg/unsupported"
 	"cleave/internal/sql/analyze"
 	"cleave/internal/sql/catalog"
 )
@@ -40,11 +41,11 @@ func (c *compiler) spellOut(g grouping) {
 				continue
 			}
 			if base(col).TypeOID == pgtype.JSONOID || base(col).TypeOID == pgtype.XMLOID || col.Category == geometric {
-				c.fail(refusal("Take the column from a join on the grouped result.",
+				c.fail(refusal(unsupported.Grouping, "Take the column from a join on the grouped result.",
 					"column %s of %s has no equality, so it cannot be selected by a GROUP BY that spans stores", col.Quoted, s.table))
 			}
 			if s.table.Kind == catalog.Table && s.table.Children != nil && !s.only {
-				c.fail(refusal("Add it to GROUP BY.", "the primary key of %s does not cover its heirs, so column %s cannot be selected by a GROUP BY that spans stores", s.table, col.Quoted))
+				c.fail(refusal(unsupported.Grouping, "Add it to GROUP BY.", "the primary key of %s does not cover its heirs, so column %s cannot be selected by a GROUP BY that spans stores", s.table, col.Quoted))
 			}
 			if namesakes := slices.DeleteFunc(slices.Clone(visible.columns), func(other column) bool { return other.name != shown.name }); len(namesakes) == 1 {
 				g.stmt.GroupClause = append(g.stmt.GroupClause, columnRef(visible.name, shown.name))
@@ -146,7 +147,7 @@ func (c *compiler) refuseAggregateAsField(s *scope, ref *pg.ColumnRef) {
 	it := s.item(table)
 	if it != nil && !isOpen(it.columns) && indexOf(it.columns, name) < 0 &&
 		slices.ContainsFunc(c.catalog.Functions(c.path, "", name), func(f *catalog.Function) bool { return f.Aggregate }) {
-		c.fail(refusal("Write it as a call.", "aggregate %s is written as a field of %s", name, table))
+		c.fail(refusal(unsupported.Syntax, "Write it as a call.", "aggregate %s is written as a field of %s", name, table))
 	}
 }
 

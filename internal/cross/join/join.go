@@ -19,6 +19,7 @@ import (
 
 	"cleave/internal/pg/literal"
 	"cleave/internal/pg/sqlstate"
+	"cleave/internal/pg/unsupported"
 	"cleave/internal/pg/wire"
 	"cleave/internal/sql/analyze"
 	"cleave/internal/sql/catalog"
@@ -89,7 +90,7 @@ type Request struct {
 func Rewrite(ctx context.Context, r Request) (home int, q wire.Query, err error) {
 	if len(r.Query.Params) < r.Statement.Params {
 		if r.Statement.Kind == analyze.Explain { // as with GENERIC_PLAN
-			return 0, q, refusal("Give the values.", "the plan of a statement that spans stores depends on the values of its parameters")
+			return 0, q, refusal(unsupported.Syntax, "Give the values.", "the plan of a statement that spans stores depends on the values of its parameters")
 		}
 		return 0, q, sqlstate.Errorf(sqlstate.UndefinedParameter, "there is no parameter $%d", len(r.Query.Params)+1)
 	}

@@ -7,6 +7,7 @@ import (
 	pg "github.com/pganalyze/pg_query_go/v6"
 	"google.golang.org/protobuf/proto"
 
+	"cleave/internal/pg/unsupported"
 	"cleave/internal/sql/analyze"
 	"cleave/internal/sql/catalog"
 )
@@ -96,5 +97,5 @@ func (c *compiler) distinctNames(f from) {
 }
 
 func (c *compiler) refuseName(name string) {
-	c.fail(refusal("Give each table an alias of its own.", "two tables go by the name %q in a statement that spans stores", name))
+	c.fail(refusal(unsupported.SameName, "Give each table an alias of its own.", "two tables go by the name %q in a statement that spans stores", name))
 }

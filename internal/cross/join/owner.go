@@ -10,6 +10,7 @@ import (
 
 	"cleave/internal/pg/literal"
 	"cleave/internal/pg/sqlstate"
+	"cleave/internal/pg/unsupported"
 	"cleave/internal/pg/wire"
 	"cleave/internal/sql/analyze"
 	"cleave/internal/sql/catalog"
@@ -46,7 +47,7 @@ func (c *compiler) sealView(node *pg.Node, view *catalog.Relation, query *pg.Nod
 func (c *compiler) checkSealed(view *scan, scans []*scan) {
 	const hint = "Keep the view's tables in one store, or set security_invoker on it and grant them."
 	if inner := invokerUnder(view.table, map[*catalog.Relation]bool{}); inner != nil {
-		c.fail(refusal(hint, "view %s spans stores and is read as its owner, so it cannot read security_invoker view %s", view.table, inner))
+		c.fail(refusal(unsupported.View, hint, "view %s spans stores and is read as its owner, so it cannot read security_invoker view %s", view.table, inner))
 	}
 	c.checkImpliedOperators(view.table, view.definition, scans, nil)
 }
@@ -74,7 +75,7 @@ func (c *compiler) checkImpliedOperators(view *catalog.Relation, query *pg.Node,
 	}
 	for _, f := range c.catalog.Operators("=") {
 		if i := slices.IndexFunc(types, func(typ string) bool { return schemaOf(typ) == f.Schema }); i >= 0 && !slices.Contains(path, f.Schema) {
-			c.fail(refusal("Write the view's comparisons with =, or keep its tables in one store.",
+			c.fail(refusal(unsupported.ViewOperator, "Write the view's comparisons with =, or keep its tables in one store.",
 				"view %s spans stores and is read as its owner or without schema %s on the search_path, so it cannot use type %s "+
 					"together with USING, NULLIF, IS DISTINCT FROM or a simple CASE", view, f.Schema, types[i]))
 		}
@@ -231,7 +232,7 @@ func (c *compiler) seal(f *fetch, s *scan, query func(list string) string, slots
 func (c *compiler) viewFetch(s *scan, slots []slot) *fetch {
 	query, err := analyze.Print(s.definition)
 	if err != nil {
-		c.fail(refusal(hintOneStore, "view %s cannot be rewritten to span stores: %v", s.table, err))
+		c.fail(refusal(unsupported.Syntax, hintOneStore, "view %s cannot be rewritten to span stores: %v", s.table, err))
 		return &fetch{}
 	}
 	c.checkAtHome(query, s.store)

@@ -5,6 +5,7 @@ import (
 	"regexp"
 	"slices"
 
+	"cleave/internal/pg/unsupported"
 	"cleave/internal/sql/catalog"
 )
 
@@ -45,7 +46,7 @@ func (c *compiler) refuseUnroundedWrite(s *scan) {
 			return target.Group != s.real().Group && slices.ContainsFunc(target.Columns, func(other *catalog.Column) bool { return base(other).Type == col.Type })
 		}
 		if isStamped(s.real(), col) && slices.ContainsFunc(c.Statement.Writes, couldKeep) {
-			c.fail(refusal("Give the column no precision.",
+			c.fail(refusal(unsupported.TimeInDDL, "Give the column no precision.",
 				"a write that spans stores cannot read column %s of %s, which has a precision and is stamped by moddatetime", col.Quoted, s.real()))
 		}
 	}

@@ -7,6 +7,7 @@ import (
 	pg "github.com/pganalyze/pg_query_go/v6"
 	"google.golang.org/protobuf/proto"
 
+	"cleave/internal/pg/unsupported"
 	"cleave/internal/sql/analyze"
 	"cleave/internal/sql/catalog"
 )
@@ -35,7 +36,7 @@ func (c *compiler) query(s *scope, node *pg.Node, outside reach) []column {
 	case *pg.MergeStmt:
 		c.merge(c.with(s, n.WithClause, n), n)
 	default:
-		c.fail(refusal(hintOneStore, "this kind of statement cannot use tables of several stores: %s", names(c.tables())))
+		c.fail(refusal(unsupported.StoredCode, hintOneStore, "this kind of statement cannot use tables of several stores: %s", names(c.tables())))
 	}
 	return unknownColumns
 }
@@ -115,7 +116,7 @@ func (c *compiler) target(n *pg.RangeVar) *item {
 	node := &pg.Node{Node: &pg.Node_RangeVar{RangeVar: n}}
 	it := c.relation(&scope{}, node)
 	if node.GetRangeVar() == nil {
-		c.fail(refusal(hintOneStore, "view %s spans stores, so it cannot be written", n.Relname))
+		c.fail(refusal(unsupported.ThroughView, hintOneStore, "view %s spans stores, so it cannot be written", n.Relname))
 	}
 	if it.scan != nil {
 		it.scan.live, c.targets = true, append(c.targets, it.scan)
@@ -158,7 +159,7 @@ func (c *compiler) merge(s *scope, n *pg.MergeStmt) {
 		if when.GetMergeWhenClause().MatchKind != pg.MergeMatchKind_MERGE_WHEN_NOT_MATCHED_BY_SOURCE {
 			c.expression(both, when)
 		} else if c.expression(s.enter(c.written(n.Relation)), when); c.Cut != nil { // such a clause cannot see the source
-			c.fail(refusal(hintRepeatable, "MERGE with NOT MATCHED BY SOURCE cannot span stores under READ COMMITTED"))
+			c.fail(refusal(unsupported.Merge, hintRepeatable, "MERGE with NOT MATCHED BY SOURCE cannot span stores under READ COMMITTED"))
 		}
 	}
 }
@@ -400,7 +401,7 @@ func (c *compiler) lock(s *scope, n *pg.SelectStmt) {
 			it.scan.live = true
 			locked = append(locked, it.scan)
 		case contains(func(sub *pg.RangeSubselect) bool { return sub.Alias.GetAliasname() == it.name }, n.FromClause...):
-			c.fail(refusal("Lock the tables by name, with FOR UPDATE OF.",
+			c.fail(refusal(unsupported.ThroughView, "Lock the tables by name, with FOR UPDATE OF.",
 				"the rows of subquery or view %q cannot be locked in a statement that spans stores", it.name))
 		}
 	}

@@ -11,6 +11,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"cleave/internal/pg/sqlstate"
+	"cleave/internal/pg/unsupported"
 	"cleave/internal/pg/wire"
 	"cleave/internal/sql/analyze"
 	"cleave/internal/sql/catalog"
@@ -152,7 +153,7 @@ func (c *compiler) recheck(r recheck, source arraySource) {
 		}
 		body, err := analyze.Print(c.onCut(r.live, selectOf(from, and(conditions...)), source))
 		if err != nil {
-			c.fail(refusal(hintRepeatable, "this statement cannot lock or write %s across stores: %v", s.table, err))
+			c.fail(refusal(unsupported.Recheck, hintRepeatable, "this statement cannot lock or write %s across stores: %v", s.table, err))
 			return
 		}
 		qualified := strings.TrimPrefix(body, "SELECT")

@@ -328,7 +328,8 @@ func (r *runner) extrasOf(run *fetching) [extras][]byte {
 	number := func(n int64) []byte { return strconv.AppendInt(nil, n, 10) }
 	return [extras][]byte{
 		clockParam: r.clock, factorParam: number(int64(r.factor)), budgetParam: number(int64(r.Limit) - r.spent),
-		listParam: strconv.AppendBool(nil, run.lists), allowanceParam: number(run.allowance), tokenParam: []byte(r.Token), turnParam: []byte(run.turn), proofParam: []byte(run.proof),
+		versionParam: number(r.Statement.Version),
+		listParam:    strconv.AppendBool(nil, run.lists), allowanceParam: number(run.allowance), tokenParam: []byte(r.Token), turnParam: []byte(run.turn), proofParam: []byte(run.proof),
 	}
 }
 

@@ -24,6 +24,7 @@ const (
 	budgetParam                 // the bytes that the statement may still fetch
 	allowanceParam              // the bytes that the router has room for in this fetch
 	listParam                   // a second pass lists the prepared participants
+	versionParam                // of the catalog, which a plan may outlast
 	tokenParam
 	turnParam  // see sealed
 	proofParam // likewise

@@ -11,6 +11,7 @@ import (
 	pg "github.com/pganalyze/pg_query_go/v6"
 
 	"cleave/internal/pg/literal"
+	"cleave/internal/pg/unsupported"
 	"cleave/internal/pg/wire"
 	"cleave/internal/sql/analyze"
 	"cleave/internal/sql/catalog"
@@ -69,7 +70,7 @@ func (c *compiler) findSteady(ctx context.Context, p *plan) error {
 	switch {
 	case !isTrue(results[1]) && !throughView:
 	case unknown || c.Statement.Kind == analyze.Declare: // whose rows are judged as they are fetched, too late to start over
-		return refusal(hintRepeatable, "a policy of %s reads tables by dynamic SQL or for a cursor, and under READ COMMITTED would not see "+
+		return refusal(unsupported.Policy, hintRepeatable, "a policy of %s reads tables by dynamic SQL or for a cursor, and under READ COMMITTED would not see "+
 			"the same moment as the other stores", strings.Join(bound, ", "))
 	default:
 		p.steady = &steadiness{tables, isTrue(results[0])}

@@ -5,6 +5,7 @@ import (
 
 	pg "github.com/pganalyze/pg_query_go/v6"
 
+	"cleave/internal/pg/unsupported"
 	"cleave/internal/sql/catalog"
 )
 
@@ -44,7 +45,7 @@ func (c *compiler) refuseInspection(s *scan) {
 		return
 	}
 	if name := cmp.Or(s.inspectedBy, c.inspectedBy, c.inspectorIn(c.Cache.CalledUnseen(c.tree, c.Statement.Plan))); name != "" {
-		c.fail(refusal("Use octet_length, or call it in a query of that table alone.",
+		c.fail(refusal(unsupported.Storage, "Use octet_length, or call it in a query of that table alone.",
 			"%s cannot tell how the values of %s are stored, in a statement that spans stores", name, s.real()))
 	}
 }

@@ -34,7 +34,7 @@ var untouchedSQL = "CASE WHEN t.xmax = t.xmin AND pg_catalog.mxid_age(t.xmax) <=
 
 // tallyFetch is what a fetch needs for a tally.
 type tallyFetch struct {
-	reads wire.Query // of its table, before the first fetch from that
+	reads statement // of its table, before the first fetch from that
 	query statement
 }
 
@@ -43,12 +43,12 @@ func (c *compiler) writeTally(s *scan, elements, results string, source arraySou
 	if s.summary || s.anonymous || s.top != nil || s.systemColumn != "" || s.table.Kind != catalog.Table {
 		return nil
 	}
-	reads := fmt.Sprintf("cleave.index_reads(%s, %d)", literal.Text(s.table.Qualified), c.catalog.Version)
+	reads := fmt.Sprintf("cleave.index_reads(%s, %s)", literal.Text(s.table.Qualified), c.param(versionParam, "int8"))
 	if elements != "" {
 		elements += ", "
 	}
 	sql := "SELECT " + results + ", bool_and(untouched), " + reads + s.few(elements+untouchedSQL+" AS untouched", source)
-	return &tallyFetch{wire.Query{SQL: "SELECT " + reads}, c.statement(sql, *slots...)}
+	return &tallyFetch{c.statement("SELECT " + reads), c.statement(sql, *slots...)}
 }
 
 // indexReads is what a backend has read of one table so far. The zero value stands for unknown.
@@ -74,6 +74,9 @@ func (r indexReads) foundOnly(rows uint64, earlier indexReads) bool {
 // MayTally says whether a statement whose optimistic read has ended in ErrNeedsCut is worth a tally.
 func MayTally(r Request, me Companion) bool {
 	p, known := plansOf(r.Statement.Plan).Peek(me.Key)
+	if known && p.talliedUnder.Swap(r.Statement.Version) != r.Statement.Version { // all fail while a schema change is under way
+		p.failedTallies.Store(0)
+	}
 	return known && p.tallies && p.failedTallies.Load() < mostFailedTallies
 }
 
@@ -136,7 +139,7 @@ func (r *runner) queueTallies(pipelines map[int]*wire.Batch, counts map[*catalog
 		if count == nil {
 			count = new(indexReads)
 			counts[f.table] = count
-			to.Queue(f.tally.reads, func(result wire.Result) error { *count = parseReads(result.Rows[0][0]); return nil })
+			to.Queue(r.bind(f.tally.reads, nil), func(result wire.Result) error { *count = parseReads(result.Rows[0][0]); return nil })
 		}
 		q := r.bind(f.tally.query, run)
 		q.ResultFormats = []int16{binaryFormat}

@@ -8,6 +8,7 @@ import (
 	pg "github.com/pganalyze/pg_query_go/v6"
 
 	"cleave/internal/pg/literal"
+	"cleave/internal/pg/unsupported"
 	"cleave/internal/pg/wire"
 	"cleave/internal/sql/analyze"
 )
@@ -89,7 +90,7 @@ func (c *compiler) compareWithArrays(described []uint32) {
 		own, common := c.paramTypes[param], c.paramTypes[param+1]
 		if own == "" || common == "" || strings.HasSuffix(own+common, "[]") ||
 			c.Query.ParamFormats[param] == binaryFormat && described[param] >= firstUserOID {
-			c.fail(refusal("Use = ANY with an array.", "a statement that spans stores cannot have so long a list of this type"))
+			c.fail(refusal(unsupported.LongList, "Use = ANY with an array.", "a statement that spans stores cannot have so long a list of this type"))
 			return
 		}
 		c.listTypes = append(c.listTypes, described[param])

@@ -11,7 +11,7 @@ import (
 	"github.com/jackc/pgx/v5/pgtype"
 	pg "github.com/pganalyze/pg_query_go/v6"
 
-	"cleave/internal/pg/sqlstate"
+	"cleave/internal/pg/unsupported"
 	"cleave/internal/pg/wire"
 	"cleave/internal/sql/analyze"
 )
@@ -99,7 +99,7 @@ func (m *Map) inward(oid uint32) uint32 {
 
 // Refusal is the error for an OID that cannot be translated.
 func Refusal(what string) error {
-	e := sqlstate.Errorf(sqlstate.Unsupported, "%s would be that of another store than the catalog's", what)
+	e := unsupported.StoreNumber.Errorf("%s would be that of another store than the catalog's", what)
 	e.Hint = "Select the object's name, as with tableoid::regclass, or ask the catalog in a statement of its own."
 	return e
 }

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+	"sync/atomic"
 
 	pg "github.com/pganalyze/pg_query_go/v6"
 
@@ -21,7 +22,16 @@ type call struct {
 	use       use
 	within    *block
 	lazy      bool // it is a loop's query, which PostgreSQL runs a few rows at a time
-	leftEarly bool // that loop may be
+	record    bool // it fills a variable of type record
+
+	returned  bool     // its rows are the function's
+	fills     []column // the outputs of a function in SQL, if it is the last statement
+	counted   string   // see countedSQL
+	failsLate bool     // it is a write that can fail after its last row
+	listed    *listed
+	trial     string      // see writer.trial
+	tried     atomic.Bool // it has succeeded after that
+	described string      // the start of a query over its results, if it fills a record and the database has domains
 }
 
 // use is what a copy does with a call's rows.
@@ -48,6 +58,9 @@ func (w *writer) expression(text string) string {
 	if len(tree.GetSelectStmt().GetTargetList()) != 1 {
 		w.fail("has an expression of several columns")
 	}
+	if query := tree.GetSelectStmt(); query.FromClause != nil {
+		limit(query, 2)
+	}
 	w.ahead += w.add(c, tree, takeValue)
 	return mark(c, valueMark)
 }
@@ -73,13 +86,11 @@ func (w *writer) perform(text string) string {
 }
 
 func (w *writer) sqlStatement(sql, into string, strict, record bool, whole string) string {
-	c, tree, _ := w.study(sql)
+	c, tree, plan := w.study(sql)
 	if w.count = nativeCount; c == nil {
 		return whole
 	}
-	if record {
-		w.noteDomains(tree)
-	}
+	c.record = record
 	query := tree.GetSelectStmt()
 	if (query != nil || len(analyze.Results(tree))+len(tree.GetMergeStmt().GetReturningList()) > 0) != (into != "") {
 		w.fail("has a query with no INTO, or an INTO with no rows")
@@ -93,7 +104,9 @@ func (w *writer) sqlStatement(sql, into string, strict, record bool, whole strin
 	case query != nil:
 		limit(query, 1)
 	default:
-		return w.add(c, tree, takeRows) + setFound + " IF cleave_count > 1 THEN RAISE too_many_rows USING MESSAGE = 'query returned more than one row', " +
+		code := w.add(c, tree, takeRows)
+		c.counted, c.failsLate = w.countedSQL(tree), checksAtEnd(plan) || plan.AfterTriggers != nil
+		return code + setFound + " IF cleave_count > 1 THEN RAISE too_many_rows USING MESSAGE = 'query returned more than one row', " +
 			"HINT = 'Make sure the query returns a single row, or use LIMIT 1.'; END IF; " + mark(c, rowsMark) + " " + into + ";"
 	}
 	return w.add(c, tree, takeRows) + mark(c, rowsMark) + " " + into + ";"
@@ -111,23 +124,36 @@ func limit(query *pg.SelectStmt, rows int64) {
 }
 
 // loopQuery is expression for a FOR loop's query. PostgreSQL runs that a few rows at a time, between the loop's statements.
-func (w *writer) loopQuery(text string, record bool) string {
+func (w *writer) loopQuery(text string, record bool) (_ *call, rows string) {
 	c, tree, plan := w.study(text)
+	if c == nil && record && w.function.ReturnsSet { // for its columns
+		c, tree, plan = w.studyCall(text)
+	}
 	if c == nil {
-		return text
+		return nil, text
 	}
-	if record {
-		w.noteDomains(tree)
-	}
+	c.record = record
 	if c.lazy = plan.Kind == analyze.Select; c.lazy && (len(plan.Locks) > 0 || plan.State.Volatile) {
 		w.fail("loops over a query that locks rows or calls a volatile function")
 	}
 	w.ahead += w.add(c, tree, takeRows)
-	return mark(c, rowsMark)
+	return c, mark(c, rowsMark)
 }
 
 // study returns nil for a statement that can stay in the copy.
 func (w *writer) study(sql string) (*call, *pg.Node, *analyze.Plan) {
+	c, tree, plan := w.studyCall(sql)
+	if c == nil {
+		return nil, nil, nil
+	}
+	if s := plan.State; plan.Only(0) && len(tablesOf(plan))+len(plan.Stored) == 0 && !s.Any() && !s.Volatile && !s.Calls && !s.AsksSetting && !s.AsksServer && s.Inspects == "" {
+		return nil, nil, nil
+	}
+	return c, tree, plan
+}
+
+// studyCall returns nil only if the function has an obstacle.
+func (w *writer) studyCall(sql string) (*call, *pg.Node, *analyze.Plan) {
 	if w.err != nil {
 		return nil, nil, nil
 	}
@@ -138,12 +164,14 @@ func (w *writer) study(sql string) (*call, *pg.Node, *analyze.Plan) {
 	}
 	plan := found[0].Plan
 	tree, _ := found[0].Tree()
-	if s := plan.State; plan.Only(0) && len(tablesOf(plan))+len(plan.Stored) == 0 && !s.Any() && !s.Volatile && !s.Calls && !s.AsksSetting && !s.AsksServer && s.Inspects == "" {
-		return nil, nil, nil
-	}
 	if plan.Kind < analyze.Select || plan.Kind > analyze.Merge || plan.Traits()&forbidden != 0 || plan.State.AsksQuery || plan.State.Cursors || plan.State.TakesCursor {
 		w.fail("has dynamic SQL, DDL, a cursor, an advisory lock or a change of settings, or asks how it was called, in or behind: %s", analyze.Abridge(plan.Shape, 80))
 		return nil, nil, nil
+	}
+	if !w.function.Volatile && len(tablesOf(plan)) > 0 { // all its queries have one snapshot
+		if w.queries++; w.queries > 1 || w.loops > 0 || len(plan.Writes)+len(plan.Locks) > 0 {
+			w.fail("is not VOLATILE, and writes, or has more than one query of tables")
+		}
 	}
 	return &call{within: w.block}, tree, plan
 }
@@ -159,11 +187,12 @@ func (w *writer) add(c *call, tree *pg.Node, u use) string {
 	}
 	c.number, c.use = len(w.calls), u
 	w.calls = append(w.calls, c)
+	c.trial = w.trial(tree)
 	w.bind(c, tree)
-	var err error
-	if c.sql, err = analyze.Print(tree); err != nil {
-		w.fail("has SQL that cannot be printed")
+	if c.sql = w.print(tree); c.record && w.catalog.HasDomains() {
+		c.described = w.print(after(tree))
 	}
+	c.listed = w.list(c, tree)
 	var arguments []string
 	for _, v := range c.variables {
 		if v != oldRows && v != newRows {
@@ -174,8 +203,16 @@ func (w *writer) add(c *call, tree *pg.Node, u use) string {
 	if u == countRows {
 		unanswered = "IF cleave_n > cleave_last THEN RETURN; END IF; cleave_count := " + strconv.Itoa(guessedCount) + ";"
 	}
-	return fmt.Sprintf(" cleave_n := cleave_n + 1; IF cleave_n > cleave_known THEN %s %s ELSE cleave_count := cleave_counts[cleave_n]; %s END IF; ",
+	return mark(c, trialMark) + fmt.Sprintf(" cleave_n := cleave_n + 1; IF cleave_n > cleave_known THEN %s %s ELSE cleave_count := cleave_counts[cleave_n]; %s END IF; ",
 		event(callEvent, c.number, arguments...), unanswered, mark(c, answerMark))
+}
+
+func (w *writer) print(tree *pg.Node) string {
+	text, err := analyze.Print(tree)
+	if err != nil {
+		w.fail("has SQL that cannot be printed")
+	}
+	return text
 }
 
 // bind puts parameters in place of a statement's variables and transition tables.

@@ -1,4 +1,4 @@
-// Package routine runs PL/pgSQL that uses several stores: AFTER triggers, and functions that a statement only calls.
+// Package routine runs PL/pgSQL and SQL that use several stores: triggers, and functions that a statement only calls.
 //
 // PostgreSQL runs a copy of the function, in which each statement or expression that uses a table or the session is a call. The copy
 // names its next call in a notice, and returns. The router runs that as if its client had sent it, and then runs the copy again from the
@@ -7,12 +7,14 @@
 package routine
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"regexp"
 	"slices"
 	"strconv"
 	"strings"
+	"sync/atomic"
 
 	"github.com/jackc/pgx/v5"
 	pg "github.com/pganalyze/pg_query_go/v6"
@@ -27,6 +29,9 @@ type Copy struct {
 	catalog  *catalog.Catalog
 	function *catalog.Function
 	trigger  analyze.Trigger // if it is one's function
+	path     []string
+
+	described atomic.Pointer[form] // once a store has
 
 	inputs, outputs []column // its arguments, or a trigger's variables; its result, or its OUT parameters
 	calls           []*call
@@ -37,7 +42,12 @@ type Copy struct {
 	assignsTimes    bool   // it may make a time of a text, which a store would read by its own clock
 }
 
-type column struct{ name, sqlType string }
+type column struct {
+	name, sqlType string
+	oid           uint32 // as a store has described it
+	modifier      int32
+	domain        bool // of a record's field, whose null must meet no check
+}
 
 // block is one of PL/pgSQL's.
 type block struct {
@@ -62,8 +72,8 @@ func copyOf(c *analyze.Cache, f *catalog.Function, trigger analyze.Trigger, path
 	key := copyKey{f, trigger, strings.Join(path, "\x00")}
 	known, ok := c.Copies.Load(key)
 	if !ok {
-		made := copied{Copy: &Copy{catalog: c.Catalog(), function: f, trigger: trigger}}
-		if made.err = made.make(c, path); made.err != nil {
+		made := copied{Copy: &Copy{catalog: c.Catalog(), function: f, trigger: trigger, path: path}}
+		if made.err = made.make(c); made.err != nil {
 			made.err = fmt.Errorf("function %s.%s %w", f.Schema, f.Name, made.err)
 		}
 		known, _ = c.Copies.LoadOrStore(key, made)
@@ -71,23 +81,23 @@ func copyOf(c *analyze.Cache, f *catalog.Function, trigger analyze.Trigger, path
 	return known.(copied).Copy, known.(copied).err //nolint:forcetypeassert // the key has nothing else
 }
 
-func (c *Copy) make(cache *analyze.Cache, path []string) error {
+func (c *Copy) make(cache *analyze.Cache) error {
 	switch f := c.function; {
-	case f.Language != "plpgsql":
-		return errors.New("is not in PL/pgSQL")
-	case f.Definer != "" || f.Sets != nil || f.Path != nil:
-		return errors.New("has SECURITY DEFINER or a SET clause")
-	case !f.Volatile || f.ReturnsSet || f.Variadic:
-		return errors.New("is STABLE or VARIADIC, or returns a set")
+	case f.Language != "plpgsql" && f.Language != "sql":
+		return errors.New("is in neither PL/pgSQL nor SQL")
+	case f.Variadic || f.Immutable || !f.Volatile && c.trigger.Table != nil:
+		return errors.New("is VARIADIC or IMMUTABLE, or a trigger's and STABLE")
 	case f.Drifted:
 		return errors.New("differs between stores")
 	}
 	if c.assignsTimes = cache.AssignsTimes(c.function); c.assignsTimes && timeWord.MatchString(c.function.Source) {
 		return errors.New("may assign 'now' or its like to a variable. Write now()")
 	}
-	w := &writer{Copy: c, cache: cache, path: path, scope: map[string]variable{"found": {}}}
-	declarations, err := w.declareInputs()
-	if err != nil {
+	w := &writer{Copy: c, cache: cache, scope: map[string]variable{"found": {}}}
+	if c.function.Language == "sql" {
+		clear(w.scope)
+	}
+	if err := cmp.Or(w.declareInputs(), c.screenSettings(cache)); err != nil {
 		return err
 	}
 	w.outermost = w.scope
@@ -96,61 +106,82 @@ func (c *Copy) make(cache *analyze.Cache, path []string) error {
 	if err := w.screen(); err != nil {
 		return err
 	}
+	var body string
+	if c.function.Language == "sql" {
+		body = w.sqlBody()
+	} else {
+		body = w.plpgsqlBody()
+	}
+	if w.returnsLate {
+		body = "<<cleave_body>> BEGIN " + body + " END; " + w.converted("cleave_returned.f1")
+		w.declarations.WriteString("cleave_returned record;")
+	}
+	c.body = fmt.Sprintf("<<%s>> DECLARE %s BEGIN %s END;", quote(c.function.Name), &w.declarations, body)
+	return w.err
+}
+
+func (w *writer) plpgsqlBody() string {
 	body := w.statement()
 	if w.err == nil && w.at < len(w.tokens) {
 		w.fail("has text after its last END")
 	}
-	w.keepsDomains()
-	c.straight = w.err == nil && w.isStraight()
-	body += w.ending()
-	if w.returnsLate {
-		body = "<<cleave_body>> BEGIN " + body + " END; " + w.converted("cleave_returned.f1")
-		declarations += "cleave_returned record;"
-	}
-	c.body = fmt.Sprintf("<<%s>> DECLARE %s BEGIN %s END;", quote(c.function.Name), declarations, body)
-	return w.err
+	w.straight = w.err == nil && w.isStraight()
+	return body + w.ending()
 }
 
 var triggerVariables = []column{
-	{"tg_name", "name"}, {"tg_when", "text"}, {"tg_level", "text"}, {"tg_op", "text"}, {"tg_relid", "regclass"}, {"tg_relname", "name"},
-	{"tg_table_name", "name"}, {"tg_table_schema", "name"}, {"tg_nargs", "int4"}, {"tg_argv", "text[]"},
+	{name: "tg_name", sqlType: "name"}, {name: "tg_when", sqlType: "text"}, {name: "tg_level", sqlType: "text"}, {name: "tg_op", sqlType: "text"},
+	{name: "tg_relid", sqlType: "regclass"}, {name: "tg_relname", sqlType: "name"}, {name: "tg_table_name", sqlType: "name"},
+	{name: "tg_table_schema", sqlType: "name"}, {name: "tg_nargs", sqlType: "int4"}, {name: "tg_argv", sqlType: "text[]"},
 }
 
-// declareInputs returns the declarations of what PostgreSQL gives a function.
-func (w *writer) declareInputs() (string, error) {
-	var out strings.Builder
-	declare := func(c column, given bool) {
-		w.scope[c.name] = variable{}
-		if fmt.Fprintf(&out, "%s %s", quote(c.name), c.sqlType); given {
-			w.inputs = append(w.inputs, c)
-			fmt.Fprintf(&out, " := cleave_values[%d]::%s", len(w.inputs), c.sqlType)
-		}
-		out.WriteString("; ")
+func (w *writer) declare(c column, given bool) {
+	w.scope[c.name] = variable{}
+	if fmt.Fprintf(&w.declarations, "%s %s", quote(c.name), c.sqlType); given {
+		w.inputs = append(w.inputs, c)
+		fmt.Fprintf(&w.declarations, " := cleave_values[%d]::%s", len(w.inputs), c.sqlType)
 	}
+	w.declarations.WriteString("; ")
+}
+
+// declareInputs declares what PostgreSQL gives a function.
+func (w *writer) declareInputs() error {
 	if table := w.trigger.Table; table != nil {
 		tokens := analyze.Tokens(w.function.Source)
-		for _, v := range slices.Concat([]column{{"old", table.Qualified}, {"new", table.Qualified}}, triggerVariables) {
+		for _, v := range slices.Concat([]column{{name: "old", sqlType: table.Qualified}, {name: "new", sqlType: table.Qualified}}, triggerVariables) {
 			if slices.ContainsFunc(tokens, func(t analyze.Token) bool { return t.Text == v.name }) {
-				declare(v, true)
+				w.declare(v, true)
 			}
 		}
+		w.outputs = []column{{sqlType: table.Qualified}}
 		w.carries(table)
-		return out.String(), w.err
+		return w.err
 	}
+	return w.declareParameters()
+}
+
+func (w *writer) declareParameters() error {
 	parameters, result, err := signature(w.function)
 	if err != nil {
-		return "", err
+		return err
 	}
-	for i, p := range parameters {
-		c, alias := column{p.Name, typeName(p.ArgType)}, "cleave_arg_"+strconv.Itoa(i+1)
+	number := 0
+	for _, p := range parameters {
+		c, isVariable := column{name: p.Name, sqlType: typeName(p.ArgType)}, isInput(p) || w.function.Language != "sql"
+		if isVariable {
+			number++
+		}
+		alias := "cleave_arg_" + strconv.Itoa(number)
 		if c.name == "" {
 			c.name = alias
 		}
-		if declare(c, isInput(p)); c.name != alias {
-			w.scope[alias] = variable{}
-			fmt.Fprintf(&out, "%s ALIAS FOR %s; ", alias, quote(c.name))
+		if isVariable {
+			if w.declare(c, isInput(p)); c.name != alias {
+				w.scope[alias] = variable{}
+				fmt.Fprintf(&w.declarations, "%s ALIAS FOR %s; ", alias, quote(c.name))
+			}
 		}
-		if p.Mode == pg.FunctionParameterMode_FUNC_PARAM_OUT || p.Mode == pg.FunctionParameterMode_FUNC_PARAM_INOUT {
+		if !isInput(p) || p.Mode == pg.FunctionParameterMode_FUNC_PARAM_INOUT {
 			w.outputs, w.hasOut = append(w.outputs, c), true
 		}
 		if isInput(p) && quirksOf(w.cache.Catalog(), c.sqlType)&catalog.HasLength != 0 {
@@ -158,15 +189,15 @@ func (w *writer) declareInputs() (string, error) {
 		}
 	}
 	if !w.hasOut {
-		w.outputs = []column{{"", typeName(result)}}
+		w.outputs = []column{{sqlType: typeName(result)}}
 	}
 	for _, c := range slices.Concat(w.inputs, w.outputs) {
 		if inexact.MatchString(c.sqlType) || w.hasOut && strings.HasPrefix(c.name, "cleave_arg_") && slices.Contains(w.outputs, c) {
-			return "", fmt.Errorf("takes or returns a value of type %s, or has an OUT parameter with no name", c.sqlType)
+			return fmt.Errorf("takes or returns a value of type %s, or has an OUT parameter with no name", c.sqlType)
 		}
 		w.carriesDeclared(c.sqlType)
 	}
-	return out.String(), w.err
+	return w.err
 }
 
 func signature(f *catalog.Function) (parameters []*pg.FunctionParameter, result *pg.TypeName, _ error) {
@@ -177,7 +208,9 @@ func signature(f *catalog.Function) (parameters []*pg.FunctionParameter, result 
 	return analyze.Find[*pg.FunctionParameter](trees[0]), trees[0].Stmt.GetCreateFunctionStmt().ReturnType, nil
 }
 
-func isInput(p *pg.FunctionParameter) bool { return p.Mode != pg.FunctionParameterMode_FUNC_PARAM_OUT }
+func isInput(p *pg.FunctionParameter) bool {
+	return p.Mode != pg.FunctionParameterMode_FUNC_PARAM_OUT && p.Mode != pg.FunctionParameterMode_FUNC_PARAM_TABLE
+}
 
 // typeName leaves out the length that the grammar gives a bare CHARACTER or BIT.
 func typeName(t *pg.TypeName) string {
@@ -246,7 +279,7 @@ func (w *writer) ending() string {
 	what := "function"
 	if w.trigger.Table != nil {
 		what = "trigger procedure"
-	} else if w.hasOut || w.returnsVoid() {
+	} else if w.hasOut || w.returnsVoid() || w.function.ReturnsSet {
 		return w.result("")
 	}
 	return "RAISE SQLSTATE '2F005' USING MESSAGE = " + literal.Text("control reached end of "+what+" without RETURN") + ";"

@@ -5,11 +5,13 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"strconv"
 	"strings"
 
 	pg "github.com/pganalyze/pg_query_go/v6"
 
-	"cleave/internal/pg/sqlstate"
+	"cleave/internal/pg/literal"
+	"cleave/internal/pg/unsupported"
 	"cleave/internal/pg/wire"
 	"cleave/internal/sql/analyze"
 	"cleave/internal/sql/catalog"
@@ -17,12 +19,16 @@ import (
 
 // An Invocation is a statement that only calls a function: SELECT f(...), or SELECT * FROM f(...).
 type Invocation struct {
+	cache     *analyze.Cache
 	copied    *Copy
 	arguments string // a query for them
 	check     string // one that has PostgreSQL find the function and check the right to call it
 	name      string // of its result
 	from      *pg.RangeFunction
 }
+
+// Function returns the one that it calls.
+func (in *Invocation) Function() *catalog.Function { return in.copied.function }
 
 // soleCall returns nil for any other statement.
 func soleCall(tree *pg.Node) (_ *pg.FuncCall, name string, from *pg.RangeFunction) {
@@ -69,9 +75,12 @@ func Invoked(c *analyze.Cache, st analyze.Statement) (*Invocation, error) {
 	if f == nil {
 		return nil, errors.New("no function takes those arguments")
 	}
-	in := &Invocation{name: name, from: from}
-	if in.copied, err = copyOf(c, f, analyze.Trigger{}, st.Path); err != nil {
+	in := &Invocation{cache: c, name: name, from: from}
+	if in.copied, err = copyOf(c, f, analyze.Trigger{}, pathIn(f, st.Path)); err != nil {
 		return nil, err
+	}
+	if f.ReturnsSet && tree.GetSelectStmt().LimitCount != nil {
+		return nil, fmt.Errorf("function %s returns a set, and is called under LIMIT", f.Name)
 	}
 	if in.arguments, err = analyze.Print(&pg.Node{Node: &pg.Node_SelectStmt{SelectStmt: arguments}}); err != nil {
 		return nil, err
@@ -83,12 +92,8 @@ func Invoked(c *analyze.Cache, st analyze.Statement) (*Invocation, error) {
 	if p := found[0].Plan; len(p.Reads)+len(p.Writes) > 0 || p.Opaque || p.Unknown || p.Private || analyze.Find[*pg.CollateClause](tree) != nil {
 		return nil, fmt.Errorf("an argument of function %s uses a table or COLLATE", f.Name)
 	}
-	in.check = st.SQL + "\n"
-	if tree.GetSelectStmt().LimitCount != nil {
-		in.check, err = analyze.PrintExpression(&pg.Node{Node: &pg.Node_FuncCall{FuncCall: n}})
-		in.check = "SELECT " + in.check
-	}
-	in.check += " LIMIT 0"
+	in.check, err = analyze.PrintExpression(&pg.Node{Node: &pg.Node_FuncCall{FuncCall: n}})
+	in.check = "SELECT " + in.check + " LIMIT 0" // in FROM, the planner could open a function in SQL
 	return in, err
 }
 
@@ -127,37 +132,82 @@ func (in *Invocation) Run(s Session, client wire.Query) (wire.Query, error) {
 		return q, err
 	}
 	if len(arguments.Rows) != 1 {
-		return q, sqlstate.Errorf(sqlstate.Unsupported, "function %s uses several stores, so its arguments cannot be sets", in.copied.function.Name)
+		return q, unsupported.StoredCode.Errorf("function %s uses several stores, so its arguments cannot be sets", in.copied.function.Name)
 	}
 	q.SQL = in.check
-	var outputs [][]byte
-	if in.copied.function.Strict && slices.ContainsFunc(arguments.Rows[0], func(v []byte) bool { return v == nil }) {
-		_, err = s.Evaluate(q)
-	} else if outputs, err = (&run{Copy: in.copied, session: s, values: arguments.Rows[0]}).finish(q); in.copied.returnsVoid() {
-		outputs = [][]byte{{}}
+	rows, err := in.rows(s, q, arguments.Rows[0])
+	result := wire.Query{SQL: in.result(rows != nil), Params: make([][]byte, len(in.copied.outputs)), ResultFormats: client.ResultFormats, Promise: client.Promise}
+	if in.copied.function.ReturnsSet {
+		for i := range result.Params {
+			values := make([][]byte, len(rows))
+			for j, row := range rows {
+				values[j] = row[i]
+			}
+			result.Params[i] = literal.NullableArray(values)
+		}
+	} else if rows != nil {
+		copy(result.Params, rows[0])
 	}
-	result := wire.Query{SQL: in.result(outputs != nil), Params: make([][]byte, len(in.copied.outputs)), ResultFormats: client.ResultFormats, Promise: client.Promise}
-	copy(result.Params, outputs)
 	return result, err
+}
+
+// rows returns none if the function has not been called, or has returned none.
+func (in *Invocation) rows(s Session, check wire.Query, arguments [][]byte) (rows [][][]byte, _ error) {
+	f, checks := in.copied.function, []wire.Query{check}
+	if skipped := f.Strict && slices.ContainsFunc(arguments, func(v []byte) bool { return v == nil }); skipped || hasSettings(f) {
+		if _, err := s.Evaluate(check); skipped || err != nil {
+			return nil, err
+		}
+		checks = nil
+	}
+	err := under(s, in.cache, f, analyze.Trigger{}, func(copied *Copy) error {
+		r := &run{Copy: copied, session: s, values: arguments}
+		switch outputs, err := r.finish(checks...); {
+		case err != nil:
+			return err
+		case f.ReturnsSet:
+			rows = r.set
+		case copied.returnsVoid() && f.Language != "sql":
+			rows = [][][]byte{{{}}}
+		case outputs != nil:
+			rows = [][][]byte{outputs}
+		}
+		return nil
+	})
+	return rows, err
 }
 
 // result returns a query whose columns are those of the statement.
 func (in *Invocation) result(called bool) string {
 	outputs, name := in.copied.outputs, quote(cmp.Or(in.name, in.copied.function.Name))
-	var values, columns []string
+	var values, columns, arrays, names []string
 	for i, c := range outputs {
-		values = append(values, fmt.Sprintf("$%d::pg_catalog.varchar::%s", i+1, c.sqlType))
+		value := fmt.Sprintf("$%d::pg_catalog.varchar", i+1)
+		if in.copied.function.ReturnsSet {
+			arrays, names = append(arrays, "pg_catalog.unnest("+value+"[])"), append(names, "v"+strconv.Itoa(i))
+			value, called = "cleave_rows."+names[i], true
+		}
+		values = append(values, value+"::"+c.sqlType)
 		columns = append(columns, values[i]+" AS "+quote(c.name))
 	}
+	var from []string
+	if arrays != nil {
+		from = append(from, "ROWS FROM ("+strings.Join(arrays, ", ")+") cleave_rows ("+strings.Join(names, ", ")+")")
+	}
+	list := values[0] + " AS " + name
 	switch {
 	case in.from != nil && len(outputs) > 1:
-		return "SELECT " + strings.Join(columns, ", ")
-	case in.from != nil && outputs[0].name != "":
-		return "SELECT * FROM COALESCE(" + values[0] + ") " + quote(outputs[0].name)
+		list = strings.Join(columns, ", ")
 	case in.from != nil:
-		return "SELECT * FROM COALESCE(" + values[0] + ") " + name
+		if outputs[0].name != "" {
+			name = quote(outputs[0].name)
+		}
+		list, from = name+".*", append(from, "COALESCE("+values[0]+") "+name)
 	case len(outputs) > 1:
-		return fmt.Sprintf("SELECT CASE WHEN %t THEN ROW(%s) END AS %s", called, strings.Join(values, ", "), name)
+		list = fmt.Sprintf("CASE WHEN %t THEN ROW(%s) END AS %s", called, strings.Join(values, ", "), name)
 	}
-	return "SELECT " + values[0] + " AS " + name
+	if from == nil {
+		return "SELECT " + list
+	}
+	return "SELECT " + list + " FROM " + strings.Join(from, ", ")
 }

@@ -13,7 +13,6 @@ import (
 type writer struct {
 	*Copy
 	cache *analyze.Cache
-	path  []string
 
 	source string
 	tokens []analyze.Token
@@ -22,20 +21,22 @@ type writer struct {
 
 	scope   map[string]variable
 	block   *block
+	loops   int    // around the statement
+	queries int    // of tables
 	written int    // statements, blocks included
 	hasOut  bool   // the function has OUT parameters
 	ahead   string // the calls that must come ahead of the statement that is being written
 	count   string // what ROW_COUNT is, if the last statement has set that
 
-	outermost   map[string]variable // the scope that the function's name labels
-	returnsLate bool                // see result
-	losesDomain bool                // see keepsDomains
-	setsField   bool
+	declarations strings.Builder     // of the function's own variables
+	outermost    map[string]variable // the scope that the function's name labels
+	returnsLate  bool                // see result
 }
 
 type variable struct {
 	label  bool
-	record bool // of no named type
+	record bool   // of no named type
+	loop   **call // that has filled it, while nothing else has
 }
 
 func (w *writer) fail(format string, args ...any) {
@@ -167,9 +168,8 @@ func (w *writer) rest() string {
 }
 
 func (w *writer) assignment() string {
-	from := w.at
+	w.refill(w.at)
 	target := w.until(":", "=")
-	w.noteTargets(from)
 	if w.take(":"); strings.Contains(target, "(") {
 		w.fail("calls a function in a subscript")
 	}
@@ -197,11 +197,9 @@ func (w *writer) labelled() string {
 	} else {
 		ahead, head := w.loopHead()
 		w.expect("loop")
-		from, calls := w.at, len(w.calls)
+		w.loops++
 		text = ahead + label + head + w.statements() + " END LOOP;"
-		if ahead != "" && w.err == nil {
-			w.calls[calls-1].leftEarly = w.mentions(from, w.at, "exit", "continue", "return")
-		}
+		w.loops--
 		w.expect("end", "loop")
 	}
 	if w.at < len(w.tokens) && w.tokens[w.at].Name {
@@ -211,10 +209,6 @@ func (w *writer) labelled() string {
 		w.expect(";")
 	}
 	return text
-}
-
-func (w *writer) mentions(from, to int, words ...string) bool {
-	return slices.ContainsFunc(w.tokens[from:to], func(t analyze.Token) bool { return slices.Contains(words, t.Text) })
 }
 
 // followedBy says whether a name has some token after it anywhere.
@@ -286,7 +280,9 @@ func (w *writer) declaration() string {
 func (w *writer) loopHead() (ahead, head string) {
 	switch {
 	case w.take("while"):
+		w.loops++
 		test := w.expression(w.until("loop"))
+		w.loops--
 		if calls := w.flush(); calls != "" {
 			return "", "LOOP " + calls + " IF " + test + " THEN NULL; ELSE EXIT; END IF; "
 		}
@@ -306,7 +302,6 @@ func (w *writer) loopHead() (ahead, head string) {
 func (w *writer) forHead() string {
 	first := w.at
 	head := "FOR " + w.until("in") + " IN "
-	w.noteTargets(first)
 	if w.expect("in"); w.take("reverse") {
 		head += "REVERSE "
 	}
@@ -315,7 +310,13 @@ func (w *writer) forHead() string {
 	}
 	text := w.until("loop", "..")
 	if !w.take("..") {
-		return head + w.loopQuery(text, w.isRecord(first))
+		record := w.isRecord(first)
+		c, rows := w.loopQuery(text, record)
+		if record && w.err == nil {
+			w.refill(first)
+			w.scope[w.tokens[first].Text] = variable{record: true, loop: &c}
+		}
+		return head + rows
 	}
 	if head += w.expression(text) + " .. " + w.expression(w.until("loop", "by")); w.take("by") {
 		head += " BY " + w.expression(w.until("loop"))
@@ -324,6 +325,13 @@ func (w *writer) forHead() string {
 		w.scope[w.tokens[first].Text] = variable{}
 	}
 	return head
+}
+
+// refill notes that the variable at a token is given a value.
+func (w *writer) refill(at int) {
+	if w.isRecord(at) && w.scope[w.tokens[at].Text].loop != nil {
+		*w.scope[w.tokens[at].Text].loop = nil
+	}
 }
 
 // isRecord says whether a token is a variable of type record, with no field after it.
@@ -375,8 +383,13 @@ func (w *writer) jump() string {
 
 func (w *writer) returning() string {
 	w.expect("return")
+	if w.function.ReturnsSet && w.take("query") {
+		return w.returnQuery()
+	} else if w.function.ReturnsSet && w.take("next") {
+		return w.returnNext()
+	}
 	word := w.peek(0)
-	if w.trigger.Table != nil && w.peek(1) == ";" && (word == "null" || word == "new" || word == "old") {
+	if w.trigger.Table != nil && (!w.trigger.Before || word == "null") && w.peek(1) == ";" && (word == "null" || word == "new" || word == "old") {
 		w.at += 2
 		return w.result("")
 	}
@@ -392,9 +405,7 @@ func (w *writer) result(value string) string {
 	var values []string
 	switch {
 	case w.hasOut:
-		for _, c := range w.outputs {
-			values = append(values, printed(quote(c.name)))
-		}
+		values = w.outValues()
 	case value == "":
 	case w.followedBy("exception", "when"): // PostgreSQL converts the value beyond the reach of handlers
 		w.returnsLate = true
@@ -405,12 +416,21 @@ func (w *writer) result(value string) string {
 	return event(returnEvent, 0, values...) + " RETURN;"
 }
 
-// converted returns a value as the function's type.
-func (w *writer) converted(value string) string {
-	if w.trigger.Table != nil {
-		return fmt.Sprintf("DECLARE cleave_result %s := %s; BEGIN %s RETURN; END;", w.trigger.Table.Qualified, value, event(returnEvent, 0))
+func (w *writer) outValues() (values []string) {
+	for _, c := range w.outputs {
+		values = append(values, printed(quote(c.name)))
 	}
-	return fmt.Sprintf("DECLARE cleave_result %s := %s; BEGIN %s RETURN; END;", w.outputs[0].sqlType, value, event(returnEvent, 0, printed("cleave_result")))
+	return values
+}
+
+// converted returns a value as the function's type. PostgreSQL converts no row's columns, so a comparison that minds their types follows.
+func (w *writer) converted(value string) string {
+	return fmt.Sprintf(`DECLARE cleave_result %[1]s := %[2]s; BEGIN
+		IF pg_catalog.pg_typeof(%[2]s) <> pg_catalog.pg_typeof(cleave_result) AND pg_catalog.num_nulls(%[2]s) = 0 THEN
+			IF EXISTS (SELECT FROM pg_catalog.pg_type cleave_type WHERE cleave_type.oid = pg_catalog.pg_typeof(cleave_result) AND cleave_type.typtype = 'c') THEN
+				PERFORM pg_catalog.record_image_eq(cleave_result, %[2]s); %[3]s
+			END IF;
+		END IF; %[4]s RETURN; END;`, w.outputs[0].sqlType, value, event(recordEvent, 0), event(returnEvent, 0, printed("cleave_result")))
 }
 
 func (w *writer) raise() string {
@@ -456,11 +476,11 @@ func (w *writer) query() string {
 	if w.take("into") {
 		strict = w.take("strict")
 		record = w.isRecord(w.at)
+		w.refill(w.at)
 		for w.name(); w.take(".") || w.take(","); {
 			w.name()
 		}
 	}
-	w.noteTargets(intoAt)
 	into := w.since(intoAt)
 	sql += " " + w.rest()
 	return w.sqlStatement(sql, into, strict, record, w.since(from))

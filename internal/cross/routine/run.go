@@ -13,6 +13,7 @@ import (
 	"cleave/internal/base/shortcut"
 	"cleave/internal/pg/literal"
 	"cleave/internal/pg/sqlstate"
+	"cleave/internal/pg/unsupported"
 	"cleave/internal/pg/wire"
 	"cleave/internal/sql/catalog"
 )
@@ -21,14 +22,24 @@ import (
 type Session interface {
 	// Call runs a statement as if the client had sent it.
 	Call(wire.Query) (Answer, error)
+	// Counted is Call for a write that calls cleave.note_row. It returns how often that has, even with an error.
+	Counted(wire.Query) (_ Answer, stored int, _ error)
+	// Waits says whether a call has been answered, and waits behind later ones. See Floats.
+	Waits() bool
+	// Land runs all such calls.
+	Land() error
 	// Evaluate runs queries that use no table in any store of the transaction. It returns their notices, even with an error.
 	Evaluate(...wire.Query) ([]*pgconn.Notice, error)
+	// Describe returns a query's columns.
+	Describe(sql string) ([]pgproto3.FieldDescription, error)
 	// Tell sends the client a notice.
 	Tell(*pgconn.Notice) error
 	// Catch returns a call's error if the transaction can go on after it, from a savepoint, and otherwise nil.
 	Catch(error) *pgconn.PgError
 	// TypeName returns a result's type as SQL.
 	TypeName(oid uint32, modifier int32) (string, error)
+	// Standing returns its present role and search_path.
+	Standing() (role string, path []string)
 	// Takes says whether the session has a shortcut.
 	Takes(shortcut.Set) bool
 }
@@ -59,7 +70,9 @@ type run struct {
 	counts  []string
 	results map[*call][]column
 	heard   int             // events other than calls that have been acted on
+	warned  bool            // of its error
 	caught  *pgconn.PgError // the last error that it has been given
+	set     [][][]byte      // the rows that it has returned
 	open    []*block        // those that have a savepoint
 }
 
@@ -78,7 +91,12 @@ func (r *run) within(err error) error {
 	return located(err, func(where string) string { return strings.TrimSpace(where + "\n" + r.frame()) })
 }
 
-func (r *run) frame() string { return "PL/pgSQL function " + r.function.Name + "()" }
+func (r *run) frame() string {
+	if r.function.Language == "sql" {
+		return "SQL function " + quote(r.function.Name)
+	}
+	return "PL/pgSQL function " + r.function.Name + "()"
+}
 
 // located returns a store's error with another context, and no place in a text that its client has not sent.
 func located(err error, context func(string) string) error {
@@ -94,26 +112,32 @@ func located(err error, context func(string) string) error {
 func (r *run) repeat(checks []wire.Query) ([][]byte, error) {
 	for range maxRuns {
 		if r.assignsTimes && slices.ContainsFunc(r.values, timeWord.Match) {
-			return nil, sqlstate.Errorf(sqlstate.Unsupported, "function %s uses several stores, and may assign 'now' or its like to a variable", r.function.Name)
+			return nil, unsupported.StoredCode.Errorf("function %s uses several stores, and may assign 'now' or its like to a variable", r.function.Name)
 		}
-		known, guesses := len(r.counts), 0
+		known, guesses, warns := len(r.counts), 0, r.warns()
 		if r.session.Takes(shortcut.GuessedCounts) {
 			guesses = max(minGuesses, known)
 		}
 		notices, failure := r.session.Evaluate(append(checks,
 			wire.Query{SQL: giveSQL, Params: [][]byte{literal.NullableArray(r.values), []byte(literal.Array(r.counts))}},
-			wire.Query{SQL: r.script(r.results, known, guesses), Once: true})...)
+			wire.Query{SQL: r.script(r.results, known, guesses, warns), Once: true})...)
 		outputs, returned, err := r.follow(notices)
 		switch checks = nil; {
 		case err != nil || returned:
 			return outputs, err
 		case failure != nil:
 			return nil, r.own(failure)
-		case len(r.counts) == known:
-			return nil, sqlstate.Errorf(sqlstate.Unsupported, "function %s has taken another way when it ran again", r.function.Name)
+		case len(r.counts) == known && warns == r.warns():
+			return nil, unsupported.StoredCode.Errorf("function %s has taken another way when it ran again", r.function.Name)
 		}
 	}
 	return nil, sqlstate.Errorf(sqlstate.TooLarge, "function %s uses several stores, and has needed the results of more than %d statements", r.function.Name, maxRuns)
+}
+
+// warns says whether a copy must tell of its error before it raises that. The error fails its store, which the calls that have waited
+// may still need, or the events ahead of it: a handler's for their savepoints, and a set's for its columns.
+func (r *run) warns() bool {
+	return r.session.Waits() || !r.warned && (r.function.ReturnsSet || slices.ContainsFunc(r.blocks, func(b *block) bool { return b.protected }))
 }
 
 // own returns the function's error for its copy's.
@@ -141,6 +165,12 @@ func (r *run) follow(notices []*pgconn.Notice) (outputs [][]byte, returned bool,
 			return values, true, nil
 		case callEvent:
 			right, err = r.answer(r.calls[number], values)
+		case failEvent:
+			r.warned, err = true, r.session.Land()
+		case recordEvent:
+			err = r.checkModifiers()
+		case nextEvent:
+			err = r.next(values)
 		case savepointEvent:
 			err = r.enter(r.blocks[number])
 		case rollbackEvent:
@@ -163,7 +193,7 @@ func (r *run) eventOf(n *pgconn.Notice) (kind string, number int, values [][]byt
 		return "", 0, nil
 	}
 	number, err := strconv.Atoi(*fields[1])
-	if limit := map[bool]int{true: len(r.calls), false: len(r.blocks)}[*fields[0] == callEvent]; err != nil || number < 0 || number >= limit {
+	if limit := map[bool]int{true: len(r.calls), false: max(len(r.blocks), 1)}[*fields[0] == callEvent]; err != nil || number < 0 || number >= limit {
 		return "", 0, nil
 	}
 	for _, field := range fields[2:] {
@@ -181,68 +211,116 @@ func bytesOf(text *string) []byte {
 
 // answer runs a call, and says whether the copy has guessed its outcome.
 func (r *run) answer(c *call, arguments [][]byte) (guessed bool, _ error) {
-	q, err := r.query(c, arguments)
+	values, err := r.valuesOf(c, arguments)
 	if err == nil {
 		err = r.leave(c.within)
 	}
 	if err != nil {
 		return false, err
 	}
-	a, err := r.session.Call(q)
+	a, failed, err := r.send(c, values)
 	if err == nil && c.use == takeValue && a.Count > 1 {
 		err = sqlstate.Errorf("21000", "query returned more than one row")
 	}
 	if err != nil {
-		return false, r.catch(c, err)
+		return false, r.catch(c, err, failed)
 	}
+	c.tried.Store(true)
 	if c.use == takeValue && a.Count == 0 {
 		a.Rows, a.Count = [][][]byte{{nil}}, 1
 	}
 	if r.counts = append(r.counts, strconv.FormatInt(a.Count, 10)); c.use == countRows {
-		return a.Count == guessedCount || !r.countsMatter, nil
+		if c.returned {
+			err = r.keep(c, values, a)
+		}
+		return a.Count == guessedCount || !r.countsMatter, err
 	}
-	return false, r.keep(c, a)
+	return false, r.keep(c, values, a)
 }
 
-// query gives a call's parameters their values, and the types that its variables have now.
-func (r *run) query(c *call, arguments [][]byte) (q wire.Query, _ error) {
-	var types []string
+// value is a parameter's.
+type value struct {
+	sqlType string
+	text    []byte
+	field   string // a dot and a name, if only that part is meant
+}
+
+// valuesOf returns those of a call's variables, with the types that they have now.
+func (r *run) valuesOf(c *call, arguments [][]byte) (values []value, _ error) {
 	for _, v := range c.variables {
 		if v == oldRows || v == newRows {
-			types, q.Params = append(types, r.trigger.Table.Qualified+"[]"), append(q.Params, r.transitions[v])
+			values = append(values, r.straightValue(v))
 			continue
 		}
 		if len(arguments) < 2 || inexact.Match(arguments[0]) {
-			return q, sqlstate.Errorf(sqlstate.Unsupported, "function %s uses several stores, and cannot pass a value of the type of %s", r.function.Name, v)
+			return nil, unsupported.StoredCode.Errorf("function %s uses several stores, and cannot pass a value of the type of %s", r.function.Name, v)
 		}
-		types, q.Params, arguments = append(types, string(arguments[0])), append(q.Params, arguments[1]), arguments[2:]
+		values, arguments = append(values, value{sqlType: string(arguments[0]), text: arguments[1]}), arguments[2:]
 	}
-	q.SQL = replaceParameters(c.sql, func(n int) string {
-		if sqlType := types[n-1]; q.Params[n-1] == nil && !strings.HasSuffix(sqlType, "[]") && quirksOf(r.catalog, sqlType)&catalog.IsDomain != 0 {
-			return "(('{}'::" + sqlType + "[])[$" + strconv.Itoa(n) + "::pg_catalog.int4])" // a null that passes no check, as in an insert's OLD
-		}
-		return "($" + strconv.Itoa(n) + "::" + types[n-1] + ")"
-	})
-	return q, nil
+	return values, nil
 }
 
-func (r *run) keep(c *call, a Answer) error {
+// bound gives a statement those of some values that it has parameters for.
+func (r *run) bound(sql string, values []value) (q wire.Query) {
+	var used []int
+	q.SQL = replaceParameters(sql, func(n int) string {
+		v := values[n-1]
+		if !slices.Contains(used, n) {
+			used, q.Params = append(used, n), append(q.Params, v.text)
+		}
+		parameter := "$" + strconv.Itoa(slices.Index(used, n)+1)
+		switch {
+		case v.field != "":
+			return "((" + parameter + "::" + v.sqlType + ")" + v.field + ")"
+		case v.text == nil && !strings.HasSuffix(v.sqlType, "[]") && quirksOf(r.catalog, v.sqlType)&catalog.IsDomain != 0:
+			return "(('{}'::" + v.sqlType + "[])[" + parameter + "::pg_catalog.int4])" // a null that passes no check, as in an insert's OLD
+		}
+		return "(" + parameter + "::" + v.sqlType + ")"
+	})
+	return q
+}
+
+func (r *run) columnsOf(fields []pgproto3.FieldDescription) ([]column, error) {
 	columns := []column{}
-	for _, field := range a.Columns {
+	for _, field := range fields {
 		name, err := r.session.TypeName(field.DataTypeOID, field.TypeModifier)
 		if err != nil {
-			return err
+			return nil, err
 		}
-		columns = append(columns, column{string(field.Name), name})
+		columns = append(columns, column{name: string(field.Name), sqlType: name, oid: field.DataTypeOID, modifier: field.TypeModifier})
 	}
-	if earlier, ok := r.results[c]; ok && !slices.Equal(earlier, columns) || slices.ContainsFunc(columns, func(c column) bool { return inexact.MatchString(c.sqlType) }) {
-		return sqlstate.Errorf(sqlstate.Unsupported, "function %s uses several stores, and cannot take results of these types: %s", r.function.Name, c.sql)
+	return columns, nil
+}
+
+// keep takes a call's rows.
+func (r *run) keep(c *call, values []value, a Answer) error {
+	columns, err := r.columnsOf(a.Columns)
+	if err == nil && c.described != "" && len(columns) > 0 {
+		err = r.withDomains(replaceParameters(c.described, func(n int) string { return "(NULL::" + values[n-1].sqlType + ")" }), columns)
+	}
+	if err != nil {
+		return err
+	}
+	if earlier, ok := r.results[c]; ok && !slices.Equal(earlier, columns) || len(c.fills) > 1 && len(columns) != len(c.fills) ||
+		slices.ContainsFunc(columns, func(c column) bool { return inexact.MatchString(c.sqlType) }) {
+		return unsupported.StoredCode.Errorf("function %s uses several stores, and cannot take results of these types: %s", r.function.Name, c.sql)
+	}
+	if c.returned {
+		return r.returnRows(columns, a.Rows)
 	}
 	r.results[c] = columns
 	for _, row := range a.Rows {
-		for _, value := range row {
-			r.values, r.bytes = append(r.values, value), r.bytes+len(value)+1
+		if r.values = append(r.values, row...); err == nil {
+			err = r.hold(row)
 		}
+	}
+	return err
+}
+
+// hold counts a row that the router keeps.
+func (r *run) hold(row [][]byte) error {
+	for _, value := range row {
+		r.bytes += len(value) + 1
 	}
 	if r.bytes > MaxBytes {
 		return sqlstate.Errorf(sqlstate.TooLarge, "function %s uses several stores, and has read more than %d MiB", r.function.Name, MaxBytes>>20)
@@ -254,9 +332,9 @@ func (r *run) keep(c *call, a Answer) error {
 var ofNoRow = []string{"08", "0A", "25", "3F", "40", "42", "53", "54", "55", "57", "58", "CL", "XX"}
 
 // catch has the copy raise a call's error, if it has a handler that may want that.
-func (r *run) catch(c *call, err error) error {
-	if e, ok := errors.AsType[*pgconn.PgError](err); ok && c.lazy && (c.leftEarly || c.within.protection() != nil) && !slices.Contains(ofNoRow, e.Code[:2]) {
-		return sqlstate.Errorf(sqlstate.Unsupported, "function %s uses several stores, and cannot tell how far its loop would have come before this error: %s", r.function.Name, e.Message)
+func (r *run) catch(c *call, err error, count string) error {
+	if e, ok := errors.AsType[*pgconn.PgError](err); ok && c.lazy && (!c.returned || c.within.protection() != nil) && !slices.Contains(ofNoRow, e.Code[:2]) {
+		return unsupported.StoredCode.Errorf("function %s uses several stores, and cannot tell how far its loop would have come before this error: %s", r.function.Name, e.Message)
 	}
 	if c.within.protection() == nil || len(r.open) == 0 {
 		return err
@@ -265,7 +343,7 @@ func (r *run) catch(c *call, err error) error {
 	if e == nil {
 		return err
 	}
-	r.caught, r.counts = e, append(r.counts, "-1")
+	r.caught, r.counts = e, append(r.counts, count)
 	for _, field := range []string{e.Code, e.Message, e.Detail, e.Hint, e.ColumnName, e.ConstraintName, e.DataTypeName, e.TableName, e.SchemaName} {
 		r.values = append(r.values, append([]byte{}, field...))
 	}
@@ -275,8 +353,11 @@ func (r *run) catch(c *call, err error) error {
 // Savepoint is the name of each that a block with an EXCEPTION clause has.
 const Savepoint = "cleave block"
 
+// Command returns one on that savepoint.
+func Command(verb string) wire.Query { return wire.Query{SQL: verb + " " + quote(Savepoint)} }
+
 func (r *run) command(verb string) error {
-	_, err := r.session.Call(wire.Query{SQL: verb + " " + quote(Savepoint)})
+	_, err := r.session.Call(Command(verb))
 	return err
 }
 

@@ -13,7 +13,10 @@ const (
 	callEvent      = "call"
 	savepointEvent = "savepoint"
 	rollbackEvent  = "rollback"
+	nextEvent      = "next"
+	recordEvent    = "record" // it is about to return a row of another type than its own
 	returnEvent    = "return"
+	failEvent      = "fail" // in place of an error; see warns
 )
 
 // guessedCount is what a copy takes a call's count for, so as to go on to the next. The router runs those only while it has been right.
@@ -31,14 +34,19 @@ func printed(value string) string {
 
 // A mark stands in a body for one of these parts.
 const (
+	trialMark  = 't'
 	answerMark = 'a'
 	rowsMark   = 'r'
+	resultMark = 'l'
 	valueMark  = 'v'
 )
 
 func mark(c *call, part rune) string { return fmt.Sprintf("\x00%c%d\x00", part, c.number) }
 
-// errorFields are what a call that has failed is answered with, beside a count of -1.
+// The counts of a call that has failed. One that has been stopped at its second row sets FOUND.
+const failedCount, stoppedCount = "-1", "-2"
+
+// errorFields are what it is answered with.
 var errorFields = []string{"ERRCODE", "MESSAGE", "DETAIL", "HINT", "COLUMN", "CONSTRAINT", "DATATYPE", "TABLE", "SCHEMA"}
 
 // The settings carry a copy's values to it. It clears them, since a trigger sees columns that its client may not.
@@ -54,13 +62,17 @@ cleave_count pg_catalog.int8; %[5]s
 BEGIN
 %[6]s
 EXCEPTION WHEN OTHERS OR assert_failure THEN
-    IF cleave_n <= cleave_known THEN RAISE; END IF;
+    IF cleave_n <= cleave_known THEN %[7]s END IF;
 END %[1]s`
 )
 
 // script returns the block for a run that has so many answers, and may guess so many more. Results has the columns of the calls that have run.
-func (c *Copy) script(results map[*call][]column, known, guesses int) string {
+func (c *Copy) script(results map[*call][]column, known, guesses int, warns bool) string {
 	var body, places strings.Builder
+	fail := "RAISE;"
+	if warns {
+		fail = event(failEvent, 0)
+	}
 	for i, piece := range strings.Split(c.body, "\x00") {
 		if i%2 == 0 {
 			body.WriteString(piece)
@@ -76,13 +88,19 @@ func (c *Copy) script(results map[*call][]column, known, guesses int) string {
 	for strings.Contains(body.String(), tag) {
 		tag = "$_" + tag[1:]
 	}
-	return fmt.Sprintf(script, tag, known, known+guesses, len(c.inputs), places.String(), body.String())
+	return fmt.Sprintf(script, tag, known, known+guesses, len(c.inputs), places.String(), body.String(), fail)
 }
 
 // part needs only to be grammatical until its call has run.
 func (c *call) part(which byte, columns []column) string {
 	var values []string
 	switch {
+	case which == trialMark && c.tried.Load():
+		return ""
+	case which == trialMark:
+		return c.trial
+	case which == resultMark:
+		return c.resultLoop(columns)
 	case which == answerMark:
 		return c.takeAnswer(columns)
 	case which == valueMark && columns == nil:
@@ -91,7 +109,12 @@ func (c *call) part(which byte, columns []column) string {
 		return fmt.Sprintf("(cleave_values[cleave_at_%d + 1]::%s)", c.number, columns[0].sqlType)
 	}
 	for i, column := range columns {
-		values = append(values, fmt.Sprintf("cleave_values[cleave_at_%d + cleave_row * %d + %d]::%s AS %s", c.number, len(columns), i+1, column.sqlType, quote(column.name)))
+		text := fmt.Sprintf("cleave_values[cleave_at_%d + cleave_row * %d + %d]", c.number, len(columns), i+1)
+		value := text + "::" + column.sqlType
+		if column.domain {
+			value = fmt.Sprintf("CASE WHEN %s IS NULL THEN ('{}'::%s[])[1] ELSE %s END", text, column.sqlType, value)
+		}
+		values = append(values, value+" AS "+quote(column.name))
 	}
 	return "SELECT " + strings.Join(values, ", ") + " FROM pg_catalog.generate_series(0, cleave_count - 1) cleave_row"
 }
@@ -102,7 +125,8 @@ func (c *call) takeAnswer(columns []column) (code string) {
 		for i, field := range errorFields {
 			options = append(options, fmt.Sprintf("%s = cleave_values[cleave_next - %d]", field, len(errorFields)-1-i))
 		}
-		code = fmt.Sprintf("IF cleave_count < 0 THEN cleave_next := cleave_next + %d; RAISE USING %s; END IF; ", len(errorFields), strings.Join(options, ", "))
+		code = fmt.Sprintf("IF cleave_count < 0 THEN FOUND := FOUND OR cleave_count = %s; cleave_next := cleave_next + %d; RAISE USING %s; END IF; ",
+			stoppedCount, len(errorFields), strings.Join(options, ", "))
 	}
 	if columns != nil {
 		code += fmt.Sprintf("cleave_at_%d := cleave_next; cleave_next := cleave_next + cleave_count * %d;", c.number, len(columns))

@@ -13,6 +13,7 @@ import (
 	"cleave/internal/base/shortcut"
 	"cleave/internal/pg/literal"
 	"cleave/internal/pg/sqlstate"
+	"cleave/internal/pg/unsupported"
 	"cleave/internal/sql/analyze"
 	"cleave/internal/sql/catalog"
 )
@@ -20,24 +21,35 @@ import (
 // A statement's AFTER triggers all fire at its end. So a router can run them once the statement has returned, if nothing else happens at
 // that end which they could tell from its having happened already. Their stand-ins say what has fired; see 58_handed_triggers.sql.
 
-// Handed returns a statement with the plan that leaves its AFTER triggers to the router, or says why it cannot have that.
-func Handed(c *analyze.Cache, st analyze.Statement) (analyze.Statement, error) {
-	found, err := c.Handing().Get(st.SQL, st.Path)
+// Planner returns what analyses a statement that leaves its AFTER triggers to the router, and perhaps those before each row.
+func Planner(c *analyze.Cache, before bool) *analyze.Cache {
+	if before {
+		return c.Heading()
+	}
+	return c.Handing()
+}
+
+// Handed returns a statement with such a plan, or says why it cannot have that.
+func Handed(c *analyze.Cache, st analyze.Statement, before bool) (analyze.Statement, error) {
+	found, err := Planner(c, before).Get(st.SQL, st.Path)
 	if err != nil {
 		return st, err
 	}
 	st.Plan = found[0].Plan
-	return st, Judge(c, st.Plan)
-}
-
-// Judge says why a statement cannot run by such a plan, if it cannot.
-func Judge(c *analyze.Cache, p *analyze.Plan) error {
-	known, ok := p.RoutineMemo.Load().(*memo)
+	known, ok := st.RoutineMemo.Load().(*memo)
 	if !ok {
-		known = &memo{obstacle: judge(c, p)}
-		p.RoutineMemo.Store(known)
+		if known = (&memo{obstacle: judge(c, st.Plan)}); before && known.obstacle == nil {
+			known.obstacle = judgeBefore(c, st)
+		}
+		if before && known.obstacle == nil && hasSeveralRows(st) {
+			known.ofRows = judgeRows(c, st)
+		}
+		tree, _ := st.Tree()
+		known.oneRow = hasOneRow(c.Catalog(), st.Path, tree)
+		known.owesAfter = owesAfter(st.Plan, known.oneRow)
+		st.RoutineMemo.Store(known)
 	}
-	return known.obstacle
+	return st, known.obstacle
 }
 
 func judge(c *analyze.Cache, p *analyze.Plan) error {
@@ -55,17 +67,17 @@ func judge(c *analyze.Cache, p *analyze.Plan) error {
 	}
 	for _, t := range p.Handed {
 		switch table := t.Table; {
-		case table.Kind != catalog.Table || table.Root != table || table.HasRules:
-			return fmt.Errorf("%s is partitioned or a view, or has rules", table)
+		case table.Kind != catalog.Table && table.Kind != catalog.PartitionedTable || table.HasRules:
+			return fmt.Errorf("%s is a view or a foreign table, or has rules", table)
 		case slices.ContainsFunc(table.Triggers, func(other *catalog.Trigger) bool { return other.Deferrable }):
 			return fmt.Errorf("%s has a deferrable trigger", table)
 		case t.Row && t.Transitions:
 			return fmt.Errorf("trigger %s is for each row, and has a transition table", t.Name)
 		}
-		if _, err := copyOf(c, t.Function, t, p.Path); err != nil {
+		if _, err := copyOf(c, t.Function, t, pathIn(t.Function, p.Path)); err != nil {
 			return err
 		}
-		if key := mayMend(c.Routine(t.Function, p.Path), p); key != "" {
+		if key := mayMend(c.Routine(t.Function, p.Path), p); key != "" && !t.Before {
 			return fmt.Errorf("trigger %s may mend a violation of %s before PostgreSQL would look for that", t.Name, key)
 		}
 		reach := tablesOf(c.Routine(t.Function, p.Path))
@@ -164,41 +176,64 @@ func reachOf(c *analyze.Cache, t analyze.Trigger, path []string) []*catalog.Rela
 	return append(tablesOf(c.Routine(t.Function, path)), t.Table.Root)
 }
 
-// note is a stand-in's.
-type note struct {
+// Event is the firing of a trigger, as its stand-in tells of that.
+type Event struct {
 	Schema, Table, Operation string
 	Role                     string   // that it would have run as
 	Arguments                []string // the last is the trigger's name
+	Before                   bool     // for a row that is yet to be written. One with no name ends those of its row.
 	Old, New                 *string  // rows, or for a statement arrays of them
 }
 
-var errNote = sqlstate.Errorf(sqlstate.InsufficientPrivilege, "only cleave's own triggers may raise SQLSTATE %s", sqlstate.TriggerNote)
+// Inserted returns the event of an insert that has not run.
+func Inserted(table *catalog.Relation, trigger string, arguments []string, rows []byte) Event {
+	return Event{Schema: table.Schema, Table: table.Name, Operation: "INSERT", Arguments: append(slices.Clip(arguments), trigger), New: new(string(rows))}
+}
 
-// Fire runs the trigger that a notice tells of. The plan is the statement's, from Handed, and so is the role.
-func Fire(s Session, c *analyze.Cache, p *analyze.Plan, role string, notice *pgconn.Notice) error {
-	var n note
+// Noted returns the event that a notice tells of. The role is the statement's.
+func Noted(notice *pgconn.Notice, role string) (n Event, _ error) {
 	if !isStandIns(notice) || json.Unmarshal([]byte(notice.Message), &n) != nil || len(n.Arguments) == 0 {
-		return errNote
-	}
-	name, arguments := n.Arguments[len(n.Arguments)-1], n.Arguments[:len(n.Arguments)-1]
-	i := slices.IndexFunc(p.Handed, func(t analyze.Trigger) bool {
-		return t.Name == name && t.Table.Name == n.Table && t.Table.Schema == n.Schema
-	})
-	if i < 0 {
-		return sqlstate.Errorf(sqlstate.Retry, "trigger %q has fired, and the router did not expect that", name)
+		return n, sqlstate.Errorf(sqlstate.InsufficientPrivilege, "only cleave's own triggers may raise SQLSTATE %s", sqlstate.TriggerNote)
 	}
 	if n.Role != role { // as from PostgreSQL 18, in a cascade
-		return sqlstate.Errorf(sqlstate.Unsupported, "trigger %q uses several stores, and so cannot run as %q for another role's statement", name, n.Role)
+		return n, unsupported.StoredCode.Errorf("trigger %q uses several stores, and so cannot run as %q for another role's statement", n.Arguments[len(n.Arguments)-1], n.Role)
 	}
-	t := p.Handed[i]
-	copied, err := copyOf(c, t.Function, t, p.Path)
-	if err != nil {
+	return n, nil
+}
+
+func triggerOf(p *analyze.Plan, n Event) (_ analyze.Trigger, known bool) {
+	for _, t := range p.Handed {
+		if t.Name == n.Arguments[len(n.Arguments)-1] && t.Table.Name == n.Table && t.Table.Schema == n.Schema {
+			return t, true
+		}
+	}
+	return analyze.Trigger{}, false
+}
+
+// Fire runs an event's trigger. The plan is the statement's, from Handed.
+func Fire(s Session, c *analyze.Cache, p *analyze.Plan, n Event) (returned []byte, err error) {
+	t, known := triggerOf(p, n)
+	if !known {
+		return nil, sqlstate.Errorf(sqlstate.Retry, "trigger %q has fired, and the router did not expect that", n.Arguments[len(n.Arguments)-1])
+	}
+	err = under(s, c, t.Function, t, func(copied *Copy) error {
+		outputs, err := (&run{Copy: copied, session: s}).fire(n)
+		if len(outputs) > 0 {
+			returned = outputs[0]
+		}
 		return err
-	}
-	r := &run{Copy: copied, session: s}
+	})
+	return returned, err
+}
+
+func (r *run) fire(n Event) ([][]byte, error) {
+	t, name, arguments := r.trigger, r.trigger.Name, n.Arguments[:len(n.Arguments)-1]
 	given := map[string][]byte{
 		"tg_name": []byte(name), "tg_when": []byte("AFTER"), "tg_level": []byte("ROW"), "tg_op": []byte(n.Operation), "tg_relid": []byte(t.Table.Qualified),
 		"tg_relname": []byte(n.Table), "tg_table_name": []byte(n.Table), "tg_table_schema": []byte(n.Schema), "tg_nargs": []byte(strconv.Itoa(len(arguments))),
+	}
+	if t.Before {
+		given["tg_when"] = []byte("BEFORE")
 	}
 	if len(arguments) > 0 {
 		given["tg_argv"] = []byte("[0:" + strconv.Itoa(len(arguments)-1) + "]=" + literal.Array(arguments))
@@ -208,18 +243,17 @@ func Fire(s Session, c *analyze.Cache, p *analyze.Plan, role string, notice *pgc
 	} else {
 		given["tg_level"], r.transitions = []byte("STATEMENT"), map[string][]byte{oldRows: bytesOf(n.Old), newRows: bytesOf(n.New)}
 	}
-	for _, input := range copied.inputs {
+	for _, input := range r.inputs {
 		r.values = append(r.values, given[input.name])
 	}
-	if copied.straight && s.Takes(shortcut.StraightTriggers) {
-		return r.runStraight()
+	if r.straight && r.tried() && r.session.Takes(shortcut.StraightTriggers) {
+		return nil, r.runStraight()
 	}
-	_, err = r.finish()
-	return err
+	return r.finish()
 }
 
 // isStandIns says whether a stand-in has raised a notice, with no function between it and the statement. Only cleave creates functions in
 // its schema, and any other name that reads like one has to be quoted.
 func isStandIns(n *pgconn.Notice) bool {
-	return strings.Contains(n.Where, " cleave.note_trigger()") && !strings.ContainsAny(n.Where, "\"\n")
+	return (strings.Contains(n.Where, " cleave.note_trigger()") || strings.Contains(n.Where, " cleave.end_row()")) && !strings.ContainsAny(n.Where, "\"\n")
 }

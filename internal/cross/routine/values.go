@@ -2,10 +2,7 @@ package routine
 
 import (
 	"regexp"
-	"slices"
 	"strings"
-
-	pg "github.com/pganalyze/pg_query_go/v6"
 
 	"cleave/internal/sql/analyze"
 	"cleave/internal/sql/catalog"
@@ -54,43 +51,4 @@ func quirksOf(c *catalog.Catalog, sqlType string) catalog.Quirks {
 		return 0
 	}
 	return c.QuirksOf(parts[len(parts)-1])
-}
-
-// noteDomains notes whether a query may give a record of no named type a domain's value, which PostgreSQL reports as one of its base type.
-func (w *writer) noteDomains(tree *pg.Node) {
-	var domains []string
-	for _, n := range analyze.Find[*pg.RangeVar](tree) {
-		table := w.catalog.Lookup(w.path, n.Schemaname, n.Relname)
-		if _, transition := w.transitionOf(n); transition {
-			table = w.trigger.Table
-		}
-		for i := 0; table != nil && i < len(table.Columns); i++ {
-			if table.Columns[i].Domain {
-				domains = append(domains, table.Columns[i].Name, "")
-			}
-		}
-	}
-	for _, target := range analyze.Find[*pg.ResTarget](tree) {
-		for _, ref := range analyze.Find[*pg.ColumnRef](target) {
-			w.losesDomain = w.losesDomain || slices.Contains(domains, ref.Fields[len(ref.Fields)-1].GetString_().GetSval()) // "" for a star
-		}
-	}
-}
-
-// noteTargets notes whether the variables that have just been read, from a token on, include a field of such a record.
-func (w *writer) noteTargets(from int) {
-	for i := from; i < w.at; i++ {
-		w.setsField = w.setsField || w.scope[w.tokens[i].Text].record && w.joined(i+1, 1) == "."
-	}
-}
-
-// keepsDomains fails if the function could tell such a field from one of its domain.
-func (w *writer) keepsDomains() {
-	tells := func(t analyze.Token) bool {
-		overloads := w.catalog.Functions(w.path, "", t.Text)
-		return t.Text == "pg_typeof" || len(overloads) > 1 && slices.ContainsFunc(overloads, func(f *catalog.Function) bool { return !f.Builtin })
-	}
-	if w.losesDomain && (w.setsField || slices.ContainsFunc(w.tokens, tells)) {
-		w.fail("reads a domain's column into a variable of type record, and may depend on a field's type. Give the variable a named type")
-	}
 }

@@ -8,6 +8,7 @@ import (
 	"strings"
 
 	"github.com/jackc/pgx/v5/pgconn"
+	"github.com/jackc/pgx/v5/pgproto3"
 
 	"cleave/internal/base/shortcut"
 	"cleave/internal/cross/routine"
@@ -39,7 +40,7 @@ func (s *session) spans(st analyze.Statement) (function, triggers bool) {
 		return false, false
 	}
 	ties := routine.TiesOf(s.Tx.View.Analyzer, st)
-	return s.apart(ties.Function), slices.ContainsFunc(ties.Triggers, s.apart)
+	return s.apart(ties.Function), slices.ContainsFunc(ties.Triggers, s.apart) || slices.ContainsFunc(ties.Before, s.apart)
 }
 
 // dispatchTied is dispatch for a statement that may have such code. One that a router cannot run is still tried where its tables are.
@@ -95,10 +96,47 @@ func (s *session) routineFor(r *state.Request, function bool) (work func() (stri
 	analyzer := s.Tx.View.Analyzer
 	if function {
 		in, err := routine.Invoked(analyzer, r.Statement)
+		if err == nil {
+			err = s.mayBeOwner(in.Function())
+		}
 		return func() (string, error) { return s.invoke(r, in) }, err
 	}
-	handed, err := routine.Handed(analyzer, r.Statement)
-	return func() (string, error) { return s.fireAfter(r, handed) }, err
+	before := slices.ContainsFunc(routine.TiesOf(analyzer, r.Statement).Before, s.apart)
+	handed, err := routine.Begun(analyzer, r.Statement, before)
+	for i := 0; err == nil && i < len(handed.Handed); i++ {
+		err = s.mayBeOwner(handed.Handed[i].Function)
+	}
+	if before {
+		return func() (string, error) { return s.fireAround(r, handed) }, err
+	}
+	return func() (string, error) {
+		r.Statement = handed
+		return s.fireAfter(r, "", nil)
+	}, err
+}
+
+type membership struct{ login, role string }
+
+// mayBeOwner says why the session cannot take the role that a function runs as. Its stores have the last word.
+func (s *session) mayBeOwner(f *catalog.Function) error {
+	key, known := membership{s.Login.User, f.Definer}, &s.Tx.View.Analyzer.Copies
+	if f.Definer == "" || f.Definer == s.Env.Role {
+		return nil
+	}
+	_, may := known.Load(key)
+	if may {
+		return nil
+	}
+	db, err := s.Stores.First().Pool(s.Tx.Context())
+	if err == nil {
+		err = db.QueryRow(s.Tx.Context(), `SELECT pg_has_role($1, $2, `+routine.MayTake+`)`, key.login, key.role).Scan(&may)
+	}
+	if err == nil && !may {
+		return routine.Stranger(f, key.login)
+	} else if may {
+		known.Store(key, nil)
+	}
+	return nil
 }
 
 // runWithin does work as one statement, whose rows are sent only if all of it succeeds.
@@ -106,12 +144,10 @@ func (s *session) runWithin(r *state.Request, work func() (string, error)) (tag 
 	if s.Tx.Nesting >= maxNesting {
 		return "", sqlstate.Errorf(sqlstate.TooComplex, "stack depth limit exceeded")
 	}
-	if s.Deferral.Any() { // which would lose their places in the output
-		if err := cmp.Or(s.Deferral.FillHoles(), s.Deferral.TurnHolder("its stored code uses several stores")); err != nil {
+	if s.Tx.Nesting == 0 {
+		if err := s.Deferral.BeginCalls(false); err != nil {
 			return "", err
 		}
-	}
-	if s.Tx.Nesting == 0 {
 		if !r.Simple {
 			s.Clock.NextMessage(1)
 		}
@@ -119,16 +155,24 @@ func (s *session) runWithin(r *state.Request, work func() (string, error)) (tag 
 			defer s.InterruptAfter(limit, &err)()
 		}
 	}
-	r.Alone, r.Next = false, 0
+	if r.Alone = false; !r.EndsPipeline() {
+		r.Next = 0
+	}
 	start, savepoints := s.Out.Mark(), len(s.Tx.Savepoints())
 	s.Tx.Nesting++
 	err = s.Out.Provided(func() (bool, error) { return false, nil }, func() (_ bool, err error) {
-		tag, err = work()
+		if tag, err = work(); err == nil && s.Tx.Nesting == 1 {
+			err = caller{s, r}.Land()
+		}
 		return true, err
 	})
+	if s.Deferral.EndCall(); err != nil {
+		s.afloat = nil
+	}
 	if s.Tx.Nesting--; err != nil {
 		s.Out.RetractRows(start)
 		s.dropBlocks(savepoints)
+		return "", err
 	}
 	return tag, err
 }
@@ -152,60 +196,49 @@ func (s *session) invoke(r *state.Request, in *routine.Invocation) (string, erro
 	return s.run(r, (*call).choose)
 }
 
-// fireAfter runs a statement without its AFTER triggers, and then those.
-func (s *session) fireAfter(r *state.Request, handed analyze.Statement) (string, error) {
-	h := &state.Handing{}
-	r.Statement, s.Handing = handed, h
-	tag, err := s.run(r, (*call).choose)
-	if s.Handing = nil; err != nil {
-		return "", err
-	}
-	if h.Bytes > routine.MaxBytes {
-		return "", sqlstate.Errorf(sqlstate.TooLarge, "the statement's triggers use several stores, and have fired for more than %d MiB of rows", routine.MaxBytes>>20)
-	}
-	if r.Kind == analyze.CopyIn && r.RanAt != nil {
-		if _, err := s.Tx.Exec(r.RanAt, state.EndHanding); err != nil {
-			return "", err
-		}
-	}
-	// A schema change may have come before it had its locks.
-	if handed, err = s.AnalyzeAgain(handed); err != nil {
-		return "", err
-	}
-	analyzer := s.Tx.View.Analyzer
-	same := func(a, b analyze.Trigger) bool { return a.OID == b.OID }
-	if handed, err = routine.Handed(analyzer, handed); err != nil || !h.Began.Completed() || !slices.EqualFunc(handed.Handed, h.Planned.Handed, same) {
-		return "", sqlstate.Errorf(sqlstate.Retry, "could not serialize access: the statement's triggers have changed while it was under way")
-	}
-	for _, note := range h.Notes {
-		if err := routine.Fire(caller{s, r}, analyzer, handed.Plan, string(h.Began.Rows[0][0]), note); err != nil {
-			return "", err
-		}
-	}
-	return tag, nil
-}
-
 // caller is a session as a routine.Session, within one of its statements.
 type caller struct {
 	s     *session
 	outer *state.Request
 }
 
-func (c caller) Call(q wire.Query) (a routine.Answer, _ error) {
+// send runs a call now.
+func (c caller) send(q wire.Query) (routine.Answer, error) {
+	a, _, err := c.sendCounting(q, false)
+	return a, err
+}
+
+// sendCounting returns too how often a counted call has called cleave.note_row. Those of its triggers are not its own.
+func (c caller) sendCounting(q wire.Query, counted bool) (a routine.Answer, stored int, _ error) {
 	s := c.s
+	defer func(outer int) { s.StoredRows = outer }(s.StoredRows)
+	s.StoredRows = 0
 	found, err := s.Analyze(q.SQL)
+	if err == nil && found[0].Kind == analyze.Savepoint {
+		err = s.Deferral.BeginCalls(true)
+	} else if err == nil {
+		err = s.Tx.RenewRowTypes(nil)
+	}
 	if err != nil {
-		return a, err
+		return a, 0, err
 	}
 	q.Once = q.Once || found[0].Time.Words || found[0].State.Folds || s.HasOwnSchema()
-	r := &state.Request{Statement: found[0], Sent: c.outer.Sent, Query: q, Portal: wire.Portal{Describe: true}}
+	r := &state.Request{Statement: found[0], Sent: c.outer.Sent, Query: q, Portal: wire.Portal{Describe: true}, Next: 'S', OnlyDeferred: c.Waits(), Counted: counted}
+	a, err = c.captured(func() (string, error) { return s.dispatch(r) })
+	return a, s.StoredRows, err
+}
+
+// captured returns the answer to a statement, of which the client is sent only the notices.
+func (c caller) captured(statement func() (string, error)) (a routine.Answer, _ error) {
+	s := c.s
 	var sent capture
 	own := s.Out
 	s.Out = reply.Output{To: &sent, HasHoles: own.HasHoles}
-	tag, err := s.dispatch(r)
+	tag, err := statement()
 	err = cmp.Or(err, s.Out.Send())
 	own.MayHaveHoles = own.MayHaveHoles || s.Out.MayHaveHoles
 	s.Out = own
+	s.Deferral.EndCall()
 	for messages := (wire.Fields{Rest: sent.Bytes()}); len(messages.Rest) > 0; {
 		switch kind, body := messages.Message(); kind {
 		case 'T':
@@ -243,6 +276,9 @@ func (c caller) Evaluate(queries ...wire.Query) ([]*pgconn.Notice, error) {
 	}
 	var heard notices
 	p := s.Tx.Participant(s.NearestStore())
+	if err := s.Tx.RenewRowTypes(p.Store); err != nil {
+		return nil, err
+	}
 	if err := s.Tx.BeforeSnapshot(p); err != nil {
 		return nil, err
 	}
@@ -255,6 +291,18 @@ func (c caller) Evaluate(queries ...wire.Query) ([]*pgconn.Notice, error) {
 	return heard, err
 }
 
+func (c caller) Describe(sql string) ([]pgproto3.FieldDescription, error) {
+	found, err := c.s.Analyze(sql)
+	if err != nil {
+		return nil, err
+	}
+	d, err := c.s.askDescription(&statement{Statement: found[0], text: sql})
+	if err != nil {
+		return nil, err
+	}
+	return d.Fields(), nil
+}
+
 // notices is a wire.Sink for those alone.
 type notices []*pgconn.Notice
 
@@ -263,7 +311,7 @@ func (*notices) Message(byte, []byte) error { return nil }
 func (all *notices) Notice(n *pgconn.Notice) { *all = append(*all, n) }
 
 func (c caller) Tell(n *pgconn.Notice) error {
-	if err := c.s.Sequences.KeepDraws(); err != nil { // it may show an id
+	if err := cmp.Or(c.Land(), c.s.Sequences.KeepDraws()); err != nil { // it may show an id
 		return err
 	}
 	c.s.Out.Notice(n)
@@ -298,10 +346,12 @@ func (c caller) TypeName(oid uint32, modifier int32) (name string, err error) {
 		err = db.QueryRow(s.Tx.Context(), `SELECT pg_catalog.format_type($1, $2)`, oid, modifier).Scan(&name)
 	}
 	if err != nil {
-		return "", sqlstate.Errorf(sqlstate.Retry, "the first store could not name a type: %v", err)
+		return "", cmp.Or[error](s.Tx.Interruption(), sqlstate.Errorf(sqlstate.Retry, "the first store could not name a type: %v", err))
 	}
 	known.Store(typeKey{oid, modifier}, name)
 	return name, nil
 }
+
+func (c caller) Standing() (role string, path []string) { return c.s.Env.Role, c.s.Env.Path }
 
 func (c caller) Takes(which shortcut.Set) bool { return !c.s.Off.Has(which) }

@@ -1,0 +1,109 @@
+package routine
+
+import (
+	"fmt"
+	"strconv"
+	"strings"
+
+	pg "github.com/pganalyze/pg_query_go/v6"
+	"google.golang.org/protobuf/proto"
+
+	"cleave/internal/pg/unsupported"
+	"cleave/internal/sql/analyze"
+	"cleave/internal/sql/catalog"
+)
+
+// A call's text has parameters in place of variables, and its description has base types in place of domains. This file asks PostgreSQL
+// for what those hide: whether a name is ambiguous, and which types a record's fields have.
+
+// trial returns code that has PL/pgSQL resolve a statement's names, and raise what it would. It does not get as far as a plan, since a name
+// that means nothing comes last.
+func (w *writer) trial(tree *pg.Node) string {
+	tree = proto.CloneOf(tree)
+	analyze.Replace(tree, func(n *pg.Node) *pg.Node {
+		if table := n.GetRangeVar(); table != nil {
+			return w.transitionTable(table, func(string) *pg.Node {
+				rows, _ := analyze.ParseExpression("NULL::" + w.trigger.Table.Qualified + "[]")
+				return rows
+			})
+		}
+		return nil
+	})
+	nothing := pg.MakeColumnRefNode([]*pg.Node{pg.MakeStrNode("cleave_nothing")}, 0)
+	if merge := tree.GetMergeStmt(); merge != nil { // which PostgreSQL 15 and 16 do not take in a WITH
+		endWith(merge.MergeWhenClauses[len(merge.MergeWhenClauses)-1].GetMergeWhenClause(), nothing)
+	} else {
+		tree = after(tree, pg.MakeResTargetNodeWithVal(nothing, 0))
+	}
+	code := "BEGIN " + w.print(tree) + "; EXCEPTION WHEN undefined_column THEN NULL; "
+	if w.function.Language == "sql" { // where a column goes ahead of a parameter
+		code += "WHEN ambiguous_column THEN RAISE feature_not_supported USING MESSAGE = 'in a function that uses several stores, ' || SQLERRM; " // unsupported.StoredCode
+	}
+	return code + "END;"
+}
+
+// endWith adds an expression to the part of a MERGE's clause that is read last.
+func endWith(when *pg.MergeWhenClause, value *pg.Node) {
+	switch {
+	case when.CommandType == pg.CmdType_CMD_UPDATE:
+		when.TargetList = append(when.TargetList, pg.MakeResTargetNodeWithNameAndVal("cleave_nothing", value, 0))
+	case when.CommandType == pg.CmdType_CMD_INSERT:
+		when.Values = append(when.Values, value)
+	case when.Condition == nil:
+		when.Condition = value
+	default:
+		when.Condition = pg.MakeBoolExprNode(pg.BoolExprType_AND_EXPR, []*pg.Node{when.Condition, value}, 0)
+	}
+}
+
+// after returns a query that has a statement as the last of its WITH queries, cleave_call. The statement's own come first, since those that
+// write must be at the top.
+func after(tree *pg.Node, targets ...*pg.Node) *pg.Node {
+	tree, with := proto.CloneOf(tree), &pg.WithClause{}
+	node := tree.ProtoReflect()
+	statement := node.Get(node.WhichOneof(node.Descriptor().Oneofs().Get(0))).Message()
+	if field := statement.Descriptor().Fields().ByName("with_clause"); statement.Has(field) {
+		with, _ = statement.Get(field).Message().Interface().(*pg.WithClause)
+		statement.Clear(field)
+	}
+	with.Ctes = append(with.Ctes, &pg.Node{Node: &pg.Node_CommonTableExpr{CommonTableExpr: &pg.CommonTableExpr{
+		Ctename: "cleave_call", Ctequery: tree, Ctematerialized: pg.CTEMaterialize_CTEMaterializeDefault,
+	}}})
+	return &pg.Node{Node: &pg.Node_SelectStmt{SelectStmt: &pg.SelectStmt{
+		WithClause: with, TargetList: targets, Op: pg.SetOperation_SETOP_NONE, LimitOption: pg.LimitOption_LIMIT_OPTION_DEFAULT,
+	}}}
+}
+
+// withDomains gives the columns of a call that fills a record their domains. An array of a domain is described as what it is.
+func (r *run) withDomains(described string, columns []column) error {
+	var arrays, names []string
+	for i, c := range columns {
+		name := "c" + strconv.Itoa(i)
+		if names = append(names, name); c.oid == voidOID {
+			name = "0"
+		}
+		arrays = append(arrays, "ARRAY["+name+"]")
+	}
+	sql := fmt.Sprintf("%s %s FROM cleave_call c (%s)", described, strings.Join(arrays, ", "), strings.Join(names, ", "))
+	fields, err := r.session.Describe(sql)
+	if err != nil {
+		return err
+	}
+	for i, field := range fields {
+		array, err := r.session.TypeName(field.DataTypeOID, -1)
+		if err != nil {
+			return err
+		}
+		quirks, name := quirksOf(r.catalog, array), catalog.SplitName(strings.TrimSuffix(array, "[]"))
+		if field.DataTypeOID == columns[i].oid || quirks&catalog.IsDomain == 0 {
+			continue
+		}
+		if _, checked := r.catalog.CheckClock(name[len(name)-1]); checked || quirks&(catalog.Unvalidated|catalog.Collated) != 0 {
+			return unsupported.StoredCode.Errorf("function %s uses several stores, and cannot keep a value of type %s in a record", r.function.Name, array)
+		}
+		columns[i].sqlType, columns[i].domain = strings.TrimSuffix(array, "[]"), true
+	}
+	return nil
+}
+
+const voidOID = 2278
