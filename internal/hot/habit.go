@@ -21,9 +21,12 @@ const (
 
 // Habit is what the transactions that run one statement go on to do. It only guides guesses.
 type Habit struct {
+	Name string // the same in every router
+
 	precedes atomic.Pointer[[]string] // the tables whose rows they update next; nil until one has got that far, or ended
 	underWay atomic.Int32
 	waiting  atomic.Uint32 // in Await
+	holders  atomic.Int32  // the recent share of those that have locked a hot row, out of wholeShare
 	Visits
 	Spread Spread
 
@@ -95,6 +98,21 @@ func (h *Habit) Enter() { h.underWay.Add(1) }
 // Leave undoes Enter.
 func (h *Habit) Leave() { h.underWay.Add(-1) }
 
+const wholeShare = 1 << 10
+
+// Ended notes whether a transaction that began with the statement has locked a hot row.
+func (h *Habit) Ended(held bool) {
+	share := h.holders.Load()
+	if held {
+		h.holders.Store(share + (wholeShare-share)/64)
+	} else if share > 0 {
+		h.holders.Store(share - (share+63)/64)
+	}
+}
+
+// OftenHolds says whether an eighth of them do.
+func (h *Habit) OftenHolds() bool { return h.holders.Load() > wholeShare/8 }
+
 // Learn takes the Sequel of a transaction whose first update was this statement.
 func (h *Habit) Learn(s Sequel) {
 	h.mu.Lock()
@@ -156,10 +174,10 @@ func (h *Habit) ShunsTicket() bool {
 }
 
 // MayWasteTicket says whether a transaction's ticket is likely enough to be wasted that no later one should be issued meanwhile.
-func (h *Habit) MayWasteTicket() bool {
+func (h *Habit) MayWasteTicket(keptElsewhere bool) bool {
 	h.mu.Lock()
 	defer h.mu.Unlock()
-	return !h.kept || h.wasted > mostWasted
+	return !h.kept && !keptElsewhere || h.wasted > mostWasted
 }
 
 // Expect returns the most that such a transaction has lately done.

@@ -119,9 +119,9 @@ func TestAKindThatWastesItsTicketsGetsFew(t *testing.T) {
 func TestATicketIsInDoubtUntilItsKindHasKeptOne(t *testing.T) {
 	var h Habit
 	h.Learn(Sequel{})
-	require.True(t, h.MayWasteTicket())
+	require.True(t, h.MayWasteTicket(false))
 	h.Learn(Sequel{Ticketed: true})
-	require.False(t, h.MayWasteTicket())
+	require.False(t, h.MayWasteTicket(false))
 	h.Spent(true)
-	require.True(t, h.MayWasteTicket())
+	require.True(t, h.MayWasteTicket(false))
 }

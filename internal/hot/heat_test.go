@@ -95,10 +95,10 @@ func TestNewsDoesNotKeepATableHot(t *testing.T) {
 		exchangeFor := func(d time.Duration) {
 			for range d / newsEvery {
 				for _, router := range []*Heat{finder, other} {
-					report := router.report(false)
+					report := router.report(false, nil)
 					time.Sleep(newsEvery / 2) // what is passed back and forth would gain this much each time
 					require.NoError(t, coordinator.hear(report))
-					require.NoError(t, router.hear(coordinator.report(true)))
+					require.NoError(t, router.hear(coordinator.report(true, nil)))
 				}
 			}
 		}
@@ -134,7 +134,7 @@ func TestADeferredUpdateIsNewsForAsLongAsItLasts(t *testing.T) {
 		here, there := NewHeat(1), NewHeat(1)
 		exchange := func() {
 			here.renewDeferring()
-			require.NoError(t, there.hear(here.report(false)))
+			require.NoError(t, there.hear(here.report(false, nil)))
 		}
 		exchange()
 		require.False(t, there.HasDeferredWrites("bin"))
@@ -149,5 +149,28 @@ func TestADeferredUpdateIsNewsForAsLongAsItLasts(t *testing.T) {
 		time.Sleep(coolAfter)
 		exchange()
 		require.False(t, there.HasDeferredWrites("bin"))
+	})
+}
+
+func TestACoordinatorFindsACrowdThatNoRouterDoes(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		router, coordinator := NewHeat(100), NewHeat(100)
+		report := func(row byte) {
+			require.NoError(t, coordinator.hear(router.report(false, map[string][][]byte{"stock": {{row}}})))
+		}
+		for row := range byte(100) {
+			report(0x80 + row) // none is valid text
+		}
+		for range 100 { // one long transaction
+			time.Sleep(newsEvery)
+			report(1)
+		}
+		require.False(t, coordinator.Hot("stock"))
+
+		for range crowdAt {
+			report(1)
+		}
+		require.NoError(t, router.hear(coordinator.report(true, nil)))
+		require.True(t, router.Hot("stock"))
 	})
 }

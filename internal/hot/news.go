@@ -21,10 +21,35 @@ const (
 // news has an item for each hot table.
 type news map[string]newsItem
 
-type newsItem struct{ For time.Duration }
+type newsItem struct {
+	For  time.Duration
+	Rows [][]byte `json:",omitempty"` // see Heat.Taken; a name need not be valid text
+}
+
+// Among many routers, hundreds of transactions would be waiting for a row before four of them met in one router. So at each beat all say
+// which rows they are on. A coordinator adds up one beat's reports, and finds a crowd as a single router would.
+type sightings struct {
+	since time.Duration
+	rows  map[string]int
+}
+
+// mostTaken bounds such a report. A router that has more sees enough by itself.
+const mostTaken = 32
+
+// crowded takes a report's rows of one table.
+func (s *sightings) crowded(now time.Duration, rows [][]byte) (found bool) {
+	if s.rows == nil || now-s.since >= newsEvery {
+		s.since, s.rows = now, map[string]int{}
+	}
+	for _, row := range rows {
+		s.rows[string(row)]++
+		found = found || s.rows[string(row)] > crowdAt
+	}
+	return found
+}
 
 // report leaves out what the process has only heard, unless it is to pass that on. Otherwise no table would ever cool.
-func (h *Heat) report(heard bool) []byte {
+func (h *Heat) report(heard bool, taken map[string][][]byte) []byte {
 	h.mu.Lock()
 	defer h.mu.Unlock()
 	n, now := news{}, h.age()
@@ -32,11 +57,14 @@ func (h *Heat) report(heard bool) []byte {
 		if t.left(now) <= 0 {
 			continue
 		}
-		item := newsItem{t.ownUntil - now}
+		item := newsItem{For: t.ownUntil - now}
 		if heard {
 			item.For = t.left(now)
 		}
 		n[name] = item
+	}
+	for name, rows := range taken {
+		n[name] = newsItem{n[name].For, rows}
 	}
 	text, _ := json.Marshal(n) //nolint:errchkjson // nothing in it can fail
 	return text
@@ -47,7 +75,12 @@ func (h *Heat) hear(text []byte) error {
 	err := json.Unmarshal(text, &n)
 	for name, item := range n {
 		h.mu.Lock()
-		h.keepHot(h.table(name), h.age(), min(item.For, coolAfter))
+		if item.Rows != nil && h.seen.crowded(h.age(), item.Rows) {
+			item.For = coolAfter
+		}
+		if item.For > 0 {
+			h.keepHot(h.table(name), h.age(), min(item.For, coolAfter))
+		}
 		h.mu.Unlock()
 	}
 	return err
@@ -102,21 +135,25 @@ func (h *Heat) renewDeferring() {
 func (h *Heat) Serve(server *rpc.Server) {
 	server.Handle(newsMethod, func(_ context.Context, request []byte) ([]byte, error) {
 		err := h.hear(request)
-		return h.report(true), err
+		return h.report(true, nil), err
 	})
 }
 
 // Share exchanges a router's news until ctx ends.
 func (h *Heat) Share(ctx context.Context, coordinators *rpc.Client) {
-	for ctx.Err() == nil {
+	for taken := map[string][][]byte(nil); ctx.Err() == nil; {
 		h.renewDeferring()
-		if reply, err := coordinators.Call(ctx, rpc.AnyStore, newsMethod, h.report(false)); err == nil {
+		if reply, err := coordinators.Call(ctx, rpc.AnyStore, newsMethod, h.report(false, taken)); err == nil {
 			_ = h.hear(reply) // the next may be better
 		}
 		select {
 		case <-ctx.Done():
 		case <-h.news:
+			taken = nil
 		case <-sleep.Beat(newsEvery):
+			if h.Taken != nil {
+				taken = h.Taken(mostTaken)
+			}
 		}
 	}
 }

@@ -1,9 +1,9 @@
 package batch
 
 import (
+	"cmp"
 	"context"
 	"crypto/sha256"
-	"maps"
 	"slices"
 
 	"github.com/jackc/pgx/v5/pgconn"
@@ -60,10 +60,9 @@ type rereading struct {
 	groups   map[int]bool // whether each was open
 }
 
-// confirmReads comes in the batch's turn.
-func (r *run) confirmReads() error {
+// rereadings shares the members' queries out among pipelines.
+func (r *run) rereadings() (pipelines []*rereading, _ error) {
 	picture := r.Picture()
-	var pipelines []*rereading
 	for _, m := range r.members {
 		for i := range m.Deferred.Reads {
 			read := &m.Deferred.Reads[i]
@@ -76,25 +75,27 @@ func (r *run) confirmReads() error {
 				n, pipelines = len(pipelines), append(pipelines, &rereading{at: at, origin: m.origin, settings: settings, groups: map[int]bool{}})
 			}
 			if err := pipelines[n].add(picture, m, read); err != nil {
-				return err
+				return nil, err
 			}
 		}
 	}
-	if pipelines == nil {
-		return nil
-	}
-	r.decider.lockRows()
-	if _, err := r.decider.send(checkBatch); err != nil {
+	return pipelines, nil
+}
+
+// confirmReads follows the statements that lock the decider's rows. Nobody sees their updates yet, so those run meanwhile.
+func (r *run) confirmReads(pipelines []*rereading) error {
+	if _, err := r.decider.send(); err != nil {
 		return err
 	}
-	maps.Copy(r.turn.Traces, r.outcome.Traces) // for its second look
+	r.decider.updateRows()
 	ctx, cancel := context.WithTimeout(r.Stores.Context(), checkWait)
 	defer cancel()
 	var all errgroup.Group
 	for _, p := range pipelines {
 		all.Go(func() error { return p.confirm(ctx, r) })
 	}
-	return all.Wait()
+	_, err := r.decider.send()
+	return cmp.Or(all.Wait(), err)
 }
 
 func (p *rereading) add(picture Picture, m *member, read *Read) error {

@@ -193,7 +193,7 @@ func FoldSQL(specs ...*shape.Spec) string {
 			LATERAL (SELECT ($%[8]d::int4[])[step + 1] AS kind, ($%[9]d::int4[])[step + 1] AS place, ($%[10]d::int4[])[step + 1] AS told) s,
 			LATERAL (SELECT m.matched, CASE WHEN m.matched THEN %[12]s ELSE true END AS fits FROM (SELECT %[11]s IS TRUE AS matched) m OFFSET 0) g
 		WHERE step < last
-	), done AS (UPDATE %[5]s t SET %[13]s FROM fold f WHERE step = last AND changed AND %[14]s)
+	), done AS (UPDATE %[5]s t SET %[13]s FROM fold f WHERE f.step = f.last AND f.changed AND %[14]s)
 	SELECT step, matched, amiss, %[2]s, CASE WHEN amiss THEN cleave.spoil_batch() END FROM fold
 	WHERE amiss OR matched IS NOT NULL AND ($%[10]d::int4[])[step] = %[15]d`,
 		list(keys), list(names), from, list(stored), specs[0].Table, found, list(next), kinds, places, tolds,

@@ -9,6 +9,7 @@ import (
 
 	"github.com/jackc/pgx/v5/pgxpool"
 
+	"cleave/internal/base/sleep"
 	"cleave/internal/commit/xact"
 	"cleave/internal/hot/shape"
 	"cleave/internal/pg/literal"
@@ -21,8 +22,9 @@ const (
 	expectMethod = "expect/1"
 	warmEvery    = time.Second
 	growWithin   = 5 * time.Second
-	warmConns    = 7 // for a lane's batches and its inspectors
-	warmOwnConns = 4 // for draws, barriers, marks and watches
+	growEvery    = 40 * time.Millisecond // a login takes a processor for a quarter of that
+	warmConns    = 7                     // for a lane's batches and its inspectors
+	warmOwnConns = 4                     // for draws, barriers, marks and watches
 )
 
 // expectation says that batches may soon write some tables.
@@ -114,6 +116,7 @@ func GrowOwn(ctx context.Context, at *store.Store, n int) {
 			}
 		})
 		warmOne(ctx, db, false)
+		sleep.For(ctx, growEvery)
 	}
 }
 
@@ -121,7 +124,7 @@ func GrowOwn(ctx context.Context, at *store.Store, n int) {
 func warmOne(ctx context.Context, db *pgxpool.Pool, watcher bool) {
 	_ = db.AcquireFunc(ctx, func(conn *pgxpool.Conn) error {
 		_, _ = xact.Prepared(ctx, conn)
-		_, err := conn.Exec(ctx, `SELECT cleave.begin_rehearsals(''), cleave.decided('{}', '{}'), cleave.load_draws(), CASE WHEN $1 THEN cleave.watch_inserts('{}') END`, watcher)
+		_, err := conn.Exec(ctx, `SELECT cleave.begin_rehearsals(''), cleave.decided('{}', '{}'), cleave.load_draws(), CASE WHEN $1 THEN cleave.watch_inserts('{}') OR cleave.feeders('{}', NULL) = '{}' END`, watcher)
 		return err
 	})
 }

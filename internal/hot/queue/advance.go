@@ -10,10 +10,12 @@ type pass struct {
 	number      uint64
 	holderAhead *txn // the first that waits for the row
 	queued      int  // holders that wait for it, or are about to
+	members     int  // that wait for it
 	memberAhead bool // waits for it
 	readyAhead  bool // and holders are to let it go first
 	drawAhead   bool // a member will draw its ids once the row's tickets are in, so no further ones are issued
 	lingered    bool // a ticket lingers at it
+	slowed      bool // see noteSlowTicket
 	batch       *Batch
 	skipped     int // of the tickets, so many at the front have no ids that are waited for
 }
@@ -49,6 +51,7 @@ func (q *Queue) Advance(now time.Time) (actions []Action, waiting bool) {
 			a.hurried = a.hurried || len(a.inspections) > inspections && !t.Patient
 			a.waiting = a.waiting || t.waits()
 		}
+		a.keepLikely(t)
 		if t.Want == Hold || t.Want == Approach || t.near && t.held == nil && now.Sub(t.since) < backlogPatience {
 			for _, r := range t.rows {
 				a.visit(r).queued++
@@ -81,6 +84,7 @@ func (a *advance) survey() {
 		if a.lingers(t) {
 			a.noteLingerer(t)
 		}
+		a.noteSlowTicket(t)
 		if t.Want == Commit && t.batch == nil {
 			a.unbatched++
 		}
@@ -90,7 +94,7 @@ func (a *advance) survey() {
 // visit returns what this walk knows of a row.
 func (a *advance) visit(r *row) *pass {
 	if r.number != a.passes {
-		r.pass = pass{number: a.passes}
+		r.outnumber, r.pass = r.queued-r.members, pass{number: a.passes}
 	}
 	return &r.pass
 }
@@ -102,6 +106,9 @@ func (a *advance) serve(t *txn) {
 	t.renewByHolders()
 	if k := t.ticket; k != nil && t.Want == Commit && k.isInterleaved() { // before it can spoil a batch
 		k.passed = true
+	}
+	if t.hasOwnTicket() && !t.ticket.holds() {
+		a.giveUp(t)
 	}
 	if k := t.ticket; k != nil && t.Want != Free && t.Want != Outwait && t.Want != Claim && !k.holds() {
 		a.answer(t, Passed)
@@ -176,13 +183,19 @@ func (a *advance) clear(t *txn, r *row) bool {
 	if a.keptFrom(t, r) || t.followsHolder(r) && !joins || r.isCareful() {
 		return false
 	}
-	return t.Want == Commit && t.ticket == nil && r.contested() && r.state != inspecting || a.isFree(r)
+	return t.Want == Commit && t.ticket == nil && r.contested() && r.state != inspecting || a.isFree(r) || t.needsNoLook(r)
+}
+
+// needsNoLook says whether a member may leave it to its batch to find a row free, as its ticket has. If it missed a batch for each
+// look that others ask for, so would all later tickets.
+func (t *txn) needsNoLook(r *row) bool {
+	return t.Want == Commit && t.ticket != nil && t.ticket.covers(r) && !r.occupied && !r.doubted && !r.pinned
 }
 
 // isFree says whether no foreigner is known to hold a row. If that is in doubt, it has the row inspected.
 func (a *advance) isFree(r *row) bool {
 	if len(r.batches) == 0 && r.batch == nil && !r.hasGuest() && (r.state == unsure || r.state == foreign && a.now.Sub(r.seen) >= reinspectEvery) {
-		r.beginLook(a.now)
+		r.beginLook(a.now, false)
 		a.inspections = append(a.inspections, r.name)
 	}
 	return r.state == free
@@ -209,9 +222,10 @@ func (a *advance) allClear(t *txn) bool {
 		}
 	}
 	// A member takes its rows all at once, and so would starve if holders could always take one or another.
-	aged := !long && a.now.Sub(t.since) > agedAfter
+	aged := !long && a.now.Sub(t.since) > agedAfter+t.yield()
 	for _, r := range t.rows {
 		r.memberAhead = true
+		r.members++
 		r.readyAhead = r.readyAhead || aged || blocked == 0 || blocked == 1 && r == blocker && r.state != foreign
 	}
 	return !stuck
@@ -223,7 +237,7 @@ func (a *advance) awaitFree(t *txn) {
 		fresh = t.since
 	}
 	for _, r := range t.rows {
-		if r.state == free && len(r.batches) == 0 && r.seen.Before(fresh) {
+		if r.state == free && len(r.batches) == 0 && !r.hasGuest() && r.seen.Before(fresh) {
 			r.state = unsure
 		}
 	}

@@ -153,6 +153,10 @@ func (s *sim) begin(kind string) {
 
 func (c *client) end() {
 	c.dropClaims()
+	if b := c.sim.queue.Ahead(c.id); b != nil && c.found != nil {
+		c.sim.runs[b].followers = append(c.sim.runs[b].followers, c)
+		return
+	}
 	for i, version := range c.found {
 		if r := c.sim.queue.rows[c.rows[i]]; c.sim.planted == "a guest hides the version that it found" && r != nil {
 			version = r.version
@@ -171,7 +175,7 @@ func (c *client) pause(d time.Duration) bool {
 }
 
 func (c *client) ask(r Request, draws *[sequences]int) *call {
-	s, call := c.sim, &call{client: c}
+	s, call := c.sim, &call{client: c, early: map[int]int{}}
 	if draws != nil {
 		call.draws = *draws
 	}
@@ -265,14 +269,18 @@ func (c *client) drawLive(sequence int, later ...string) bool {
 	if c.sleep(s.hop()); c.chance(s.failures) { // before it has waited
 		return false
 	}
-	for s.planted != "a statement waits for no baton" && slices.ContainsFunc(call.batons, func(b int64) bool { return s.batons[b-1] }) {
-		c.sleep(poll)
-	}
+	c.awaitBatons(call)
 	c.give(sequence, c.nextval(sequence))
 	c.turns++
 	turn := c.turns
 	s.after(s.hop(), func() { s.post(func() { s.queue.Drawn(c.id, turn, false) }) })
 	return true
+}
+
+func (c *client) awaitBatons(call *call) {
+	for c.sim.planted != "a statement waits for no baton" && slices.ContainsFunc(call.batons, func(b int64) bool { return c.sim.batons[b-1] }) {
+		c.sleep(poll)
+	}
 }
 
 func (c *client) query() bool {
@@ -306,7 +314,7 @@ func (c *client) commit() bool {
 	if c.chance(c.sim.otherLane) {
 		lane = "b"
 	}
-	r := Request{Want: Commit, Rows: c.rows, IDs: hidden != nil, Sequences: hidden, Lane: lane, Ticketed: c.ticketed}
+	r := Request{Want: Commit, Rows: c.rows, IDs: hidden != nil, Sequences: hidden, Lane: lane, Ticketed: c.ticketed, DrawsEarly: true}
 	if c.sim.planted != "the queue hears of no trigger" {
 		r.Fires = c.fires
 	}
@@ -321,6 +329,10 @@ func (c *client) commit() bool {
 
 func (c *client) lockAll() bool {
 	c.sleep(c.sim.hop())
+	return c.lockRows()
+}
+
+func (c *client) lockRows() bool {
 	return !slices.ContainsFunc(c.rows, func(row string) bool { return !c.lock(row, 4*time.Second) })
 }
 
@@ -347,7 +359,11 @@ func (c *client) hold(last bool) bool {
 // visit makes the client a guest. It tells the queue of the rows' versions as it ends.
 func (c *client) visit() bool {
 	call := c.ask(Request{Want: Hold, Rows: c.rows, Guest: true}, nil)
-	if c.granted = call.at; call.verdict != Granted || !c.lockAll() {
+	if c.granted = call.at; call.verdict != Granted {
+		return false
+	}
+	c.sleep(c.sim.hop())
+	if c.awaitBatons(call); !c.lockRows() {
 		return false
 	}
 	for _, name := range c.rows {

@@ -6,9 +6,9 @@ import "slices"
 // they wait until its batch has ended. A ticket that has drawn before it knew of that is passed.
 
 // followsFiring says whether a request would draw ahead of the triggers of an earlier batch.
-func (t *txn) followsFiring(rows []*row) bool {
-	fires := func(b *Batch) bool { return b != nil && meet(b.fires, t.Sequences) }
-	return len(t.Sequences) > 0 && slices.ContainsFunc(rows, func(r *row) bool { return fires(r.batch) || slices.ContainsFunc(r.batches, fires) })
+func followsFiring(rows []*row, sequences []string) bool {
+	fires := func(b *Batch) bool { return b != nil && meet(b.fires, sequences) }
+	return len(sequences) > 0 && slices.ContainsFunc(rows, func(r *row) bool { return fires(r.batch) || slices.ContainsFunc(r.batches, fires) })
 }
 
 // passOutdrawn comes in a member's turn.

@@ -9,12 +9,13 @@ import (
 // A guest is a holder that draws from none of the members' sequences, and is soon done. It has its row between the turns of two batches. Tickets are issued and
 // batches get ready as if it were not there, and only their turns wait.
 //
+// A guest is granted its row as soon as the batch ahead has its turn, and waits for that in the store, where it loses no round trip.
+//
 // The queue must still know of any foreigner. So a guest reports how it has found its rows, and how it leaves them.
 
 const (
 	gatherFor = 10 * time.Millisecond  // guests wait this long for a gap before a batch makes one, so that several share it
-	behindAt  = 80 * time.Millisecond  // those that have waited this long follow one another at their row,
-	joinFor   = 80 * time.Millisecond  // until the gap is this old
+	behindAt  = 80 * time.Millisecond  // those that have waited this long follow one another at their row, for a quarter of the rest of their wait
 	leastStay = 100 * time.Millisecond // batches wait for a guest for at least this long
 	stayTrips = 12                     // or as long as so many take to get ready
 	tardyAt   = 3                      // after so many of one kind in a row have stayed longer,
@@ -92,7 +93,7 @@ func (q *Queue) mayBeGuest(now time.Time, t *txn) bool {
 func (q *Queue) askAsGuest(now time.Time, t *txn) {
 	t.Guest = t.Guest && q.mayBeGuest(now, t)
 	hasTicket := func(r *row) bool {
-		return slices.ContainsFunc(r.tickets, func(other *txn) bool { return other.ticket.holds() })
+		return slices.ContainsFunc(r.tickets, func(other *txn) bool { return other.ticket.holds() && !other.ticket.hidden })
 	}
 	switch {
 	case t.Want != Hold:
@@ -141,8 +142,7 @@ func (a *advance) host(t *txn) bool {
 			slices.ContainsFunc(r.tickets, func(other *txn) bool { return other.ticket.counts && a.inForce(other) }) {
 			return false
 		}
-		awaited := t.visits == nil && len(r.batches) > 0 && r.batches[0].ready && !a.sharesGap(t, r.batches[0])
-		between, crowded = between && !r.isTurned() && r.state != inspecting && !awaited, crowded || len(r.holders) > 0
+		between, crowded = between && r.state != inspecting && a.hasGap(t, r), crowded || len(r.holders) > 0
 	}
 	if between && !crowded {
 		a.grant(t)
@@ -159,26 +159,59 @@ func (a *advance) isKeptWaiting(t *txn) bool {
 	return a.now.Sub(t.since) > holderPatience && (len(t.rows) != 1 || a.now.Sub(t.rows[0].taken) > holderPatience)
 }
 
-// sharesGap says whether a guest may go ahead of a batch that is ready. A row that served one in each gap would fall behind a busy sale.
-func (a *advance) sharesGap(t *txn, b *Batch) bool {
-	return b.parked >= a.passes || b.parked > 0 && b.gap.Sub(t.since) > behindAt && a.now.Sub(b.gap) < joinFor
+// hasGap says whether a guest may go ahead of the row's next turn. Guests begin together, or each would make that wait anew.
+// Only those that are behind follow one another, since a row that served one in each gap could fall behind a busy sale.
+func (a *advance) hasGap(t *txn, r *row) bool {
+	if len(r.batches) == 0 {
+		return true
+	}
+	b, age := r.batches[0], a.now.Sub(r.gap())
+	if r.isTurned() {
+		return b.Baton != 0 && t.visits == nil && !t.Timed
+	}
+	return t.visits != nil || r.owesGap(t) || age <= max(b.lane.lead/2, min((a.now.Sub(t.since)-behindAt)/4, longHold)) || !b.ready && age > agedAfter
 }
 
-// welcome comes before a grant. It returns nil unless that is a guest's.
-func (a *advance) welcome(t *txn) (lockers []uint32) {
+// gap is when the row's next batch became that.
+func (r *row) gap() time.Time { return later(r.batches[0].started, r.batched) }
+
+// owesGap says whether a guest has waited for the row's last batch, and none has had the row since.
+func (r *row) owesGap(t *txn) bool { return !t.since.After(r.gap()) && r.taken.Before(r.batched) }
+
+// welcome comes before a grant, and adds to the answer if that is a guest's.
+func (a *advance) welcome(t *txn, answer *Answer) {
 	if t.draws = t.Sequences; !t.Guest || t.Unreported || slices.ContainsFunc(t.rows, func(r *row) bool { return r.heldByOthers(t) }) {
-		return nil
+		return
 	}
 	if t.visits == nil {
 		t.arrived, t.kind = a.now, t.Kind
 	}
 	for _, name := range t.Rows {
 		r := a.rows[name]
-		if lockers = append(lockers, r.trace.Own); !slices.Contains(t.held, r) {
-			t.visits = append(t.visits, r)
+		if answer.Lockers = append(answer.Lockers, r.trace.Own); slices.Contains(t.held, r) {
+			continue
+		}
+		if t.visits = append(t.visits, r); r.isTurned() && !slices.Contains(answer.Batons, r.batches[0].Baton) {
+			answer.Batons = append(answer.Batons, r.batches[0].Baton)
 		}
 	}
-	return lockers
+}
+
+// Ahead returns a batch that a guest has waited for in the store, and that is not yet Done. The guest's report must follow that batch's.
+func (q *Queue) Ahead(id ID) *Batch {
+	if t := q.txns[id]; t != nil {
+		if i := slices.IndexFunc(t.visits, (*row).isTurned); i >= 0 {
+			return t.visits[i].batches[0]
+		}
+	}
+	return nil
+}
+
+// handOver comes as a batch that has had its turn ends. The stay of a guest that waits for it begins then.
+func (r *row) handOver(now time.Time) {
+	if r.hasGuest() {
+		r.taken, r.holders[0].arrived = now, now
+	}
 }
 
 // awaitsGuests says whether a batch that could have its turn must first let guests have its rows.
@@ -186,19 +219,18 @@ func (q *Queue) awaitsGuests(now time.Time, b *Batch) bool {
 	if slices.ContainsFunc(b.rows, func(r *row) bool { return r.hasGuest() && q.isAwaited(r.holders[0], now) }) {
 		return true
 	}
-	return b.parked == 0 && slices.ContainsFunc(q.line, func(t *txn) bool {
+	return !b.parked && slices.ContainsFunc(q.line, func(t *txn) bool {
 		return t.Want == Hold && t.Guest && now.Sub(t.since) > gatherFor &&
-			slices.ContainsFunc(t.rows, func(r *row) bool { return len(r.batches) > 0 && r.batches[0] == b })
+			slices.ContainsFunc(t.rows, func(r *row) bool { return len(r.batches) > 0 && r.batches[0] == b && r.owesGap(t) })
 	})
 }
 
-// park is false unless the batch must wait for guests. Those that wait by the next Advance may then join them.
+// park is false unless the batch must wait for guests, or for an Inspection's locks.
 func (q *Queue) park(now time.Time, b *Batch) bool {
-	if !q.awaitsGuests(now, b) {
+	if q.awaitsGuests(now, b) {
+		b.parked, b.lane.gap = true, now
+	} else if !slices.ContainsFunc(b.rows, func(r *row) bool { return r.state == inspecting }) {
 		return false
-	}
-	if b.lane.gap = now; b.parked == 0 {
-		b.parked, b.gap = q.passes+1, now
 	}
 	if !slices.Contains(q.parked, b) {
 		q.parked = append(q.parked, b)

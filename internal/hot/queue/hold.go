@@ -22,7 +22,7 @@ func (a *advance) hold(t *txn) {
 	case !t.mayBlockOthers() || !a.stalled(t):
 		if slices.ContainsFunc(t.rows, func(r *row) bool { return r.heldLong(t, a.now) || r.lingered }) && (!t.mayBlockOthers() || !a.isKeptOut(t)) {
 			a.keepPlace(t, func(r *row) bool { return r.heldByOthers(t) || r.lingered }) // its other rows are of use meanwhile
-		} else {
+		} else if t.held != nil || t.ticket != nil || !slices.ContainsFunc(t.rows, t.followsHolder) { // or its other rows would idle until it is next
 			a.keepPlace(t, func(r *row) bool { return !slices.Contains(t.held, r) })
 		}
 	case t.Sole:
@@ -50,7 +50,7 @@ func (a *advance) approach(t *txn) {
 func (a *advance) promote() {
 	var front, back []*txn
 	for _, t := range a.line {
-		if (t.Want == Commit || t.Want == Ticket) && t.batch == nil && a.now.Sub(t.since) > dueAfter &&
+		if (t.Want == Commit || t.Want == Ticket) && t.batch == nil && a.now.Sub(t.since) > dueAfter+t.yield() &&
 			slices.ContainsFunc(t.rows, func(r *row) bool { return r.vacated == a.passes }) {
 			front = append(front, t)
 		} else {
@@ -60,9 +60,29 @@ func (a *advance) promote() {
 	a.line = slices.Concat(front, back)
 }
 
+// yield is how much longer a member lets holders go first where those are far behind. A batch costs their row as much as one of them.
+func (t *txn) yield() (longer time.Duration) {
+	for _, r := range t.rows {
+		longer = max(longer, time.Duration(r.outnumber-2*nearAt)*yieldEach)
+	}
+	return min(longer, mostYield)
+}
+
 func (a *advance) keepPlace(t *txn, at func(*row) bool) {
 	for _, r := range t.rows {
 		if r.holderAhead == nil && at(r) {
+			r.holderAhead = t
+		}
+	}
+}
+
+// keepLikely is for a holder that is next at its rows, or has just had them.
+func (a *advance) keepLikely(t *txn) {
+	if len(t.Likely) == 0 || t.held == nil && (t.Want != Hold || t.rows[0].holderAhead != t) || a.now.Sub(t.rows[0].heldSince()) > likelyFor {
+		return
+	}
+	for _, name := range t.Likely {
+		if r := a.row(name); a.visit(r).holderAhead == nil {
 			r.holderAhead = t
 		}
 	}
@@ -124,7 +144,7 @@ func (a *advance) grant(t *txn) {
 	t.sole = t.Sole && (t.sole || t.held == nil)
 	t.shown = t.shown || t.sole
 	answer := Answer{ID: t.id, Quiet: a.now.Sub(a.joined) > keptFor}
-	answer.Lockers = a.welcome(t)
+	a.welcome(t, &answer)
 	if t.Last && !t.turn() {
 		a.answer(t, Passed)
 		return

@@ -13,7 +13,7 @@
 // than its client believes. So a batch confirms what a member has read after it, and an id that follows it is under a ticket:
 //
 //   - Ids are drawn in the order of tickets, and members that share a row are decided in that order. Ids that no client
-//     has seen are drawn as their batch starts, which is when it is given its place in that order.
+//     has seen are drawn as their batch starts, which is when it is given its place in that order, or under a ticket of the member's own.
 //   - A ticket is passed, and its transaction refused, if a later id, a holder or a foreigner gets to one of its rows
 //     first. A guest does not count. Others wait for it in order to spare it that, for as long as it is renewed. Roamers, which cannot name their rows, wait briefly.
 //
@@ -32,20 +32,22 @@ const (
 	ticketPatience = time.Second // others wait this long for a ticket that is not renewed, unless the stores are slow
 	holderPatience = 500 * time.Millisecond
 	// A wait here is no edge for a deadlock detector. So a transaction that others may be waiting for gives up.
-	latePatience    = time.Second
-	memberPatience  = 10 * time.Second // well within the life of a transaction's id
-	contestPatience = 2 * time.Second  // tickets wait this long for foreigners to cease
-	calmAfter       = 50 * time.Millisecond
-	agedAfter       = 50 * time.Millisecond
-	longHold        = 250 * time.Millisecond
-	dueAfter        = 75 * time.Millisecond   // a member lets holders go first for this long
-	backlogPatience = 1700 * time.Millisecond // of a holder in a sale
-	saleRate        = 100                     // members a second at one row
-	backlogAt       = 10                      // holders that have had the row during such a wait
-	crowdPatience   = 1300 * time.Millisecond // of a holder in a crowd, with up to mostSpent of its earlier statements
-	mostSpent       = time.Second
-	crowdAt         = 48 // holders of one kind that wait
-	nearAt          = 4  // holders that wait ahead
+	latePatience         = time.Second
+	memberPatience       = 10 * time.Second // well within the life of a transaction's id
+	contestPatience      = 2 * time.Second  // tickets wait this long for foreigners to cease
+	calmAfter            = 50 * time.Millisecond
+	likelyFor            = 25 * time.Millisecond // after its first row last changed hands
+	agedAfter            = 50 * time.Millisecond
+	longHold             = 250 * time.Millisecond
+	dueAfter             = 75 * time.Millisecond // a member lets holders go first for this long
+	yieldEach, mostYield = 8 * time.Millisecond, 150 * time.Millisecond
+	backlogPatience      = 1700 * time.Millisecond // of a holder in a sale
+	saleRate             = 100                     // members a second at one row
+	backlogAt            = 10                      // holders that have had the row during such a wait
+	crowdPatience        = 1300 * time.Millisecond // of a holder in a crowd, with up to mostSpent of its earlier statements
+	mostSpent            = time.Second
+	crowdAt              = 48 // holders of one kind that wait
+	nearAt               = 4  // holders that wait ahead
 
 	reinspectEvery = 5 * time.Millisecond
 	freshFor       = 25 * time.Millisecond // is the news that a row is free, for a client with a lock_timeout
@@ -110,9 +112,12 @@ type Request struct {
 	Falters bool
 	// Guest, of Hold, says that it expects to draw only from its Sequences, and to be done soon. Before any other draw it asks again.
 	Guest      bool
+	Timed      bool // of a guest's: it has a lock_timeout, which a wait for a batch in the store could use up
 	Unreported bool // of a guest's: it takes these further rows as any holder does
 	// Further, of Hold, says that it has locked a hot row already. Another holder may be waiting for that in the store.
 	Further bool
+	// Likely, of a first Hold, has rows that it will probably go on to ask for. Newcomers keep off those for a moment, so that it need not wait with its first.
+	Likely []string
 
 	IDs    bool // of Ticket and Commit: it draws ids now
 	Counts bool // of Ticket: it asks how many are ahead
@@ -126,6 +131,8 @@ type Request struct {
 	Lane     string // of Commit: its decider
 	Ticketed bool   // of Commit and Hold: it relies on a ticket
 	Again    bool   // of Commit: an earlier attempt may still hold locks
+	// DrawsEarly, of Commit, lets its hidden ids be drawn before its batch starts.
+	DrawsEarly bool
 	// Fires, of Commit, has the sequences that its triggers draw from in its batch.
 	Fires []string
 
@@ -150,14 +157,14 @@ const (
 	Withdrawn         // by End
 )
 
-// Action is something for the queue's owner to do. It is one of Answer, Inspection, Start and Turn.
+// Action is something for the queue's owner to do. It is one of Answer, Inspection, Drawing, Start and Turn.
 type Action any
 
 // Answer ends a request. A Commit that gets into a batch has its answer from there.
 type Answer struct {
 	ID       ID
 	Verdict  Verdict
-	Batons   []int64  // of Draw: the locks that its statement must first wait for
+	Batons   []int64  // of Draw and of a guest's Hold: the locks that its statement must first wait for
 	Place    uint64   // of a Ticket that has ids: it rises in their order
 	Ahead    int      // of a Ticket that Counts: the most others at one of its rows that have a ticket or are to commit
 	Versions []uint32 // of Hold with a ticket: by row, the version that the store must still show
@@ -213,6 +220,7 @@ type txn struct {
 	cell     int       // it shares a batch only with members of the same one
 	resume   time.Time // it starts no batch before
 	delays   int
+	gaveUp   bool // a ticket of its own
 	stranded bool // its last batch has failed for want of a store
 }
 
@@ -229,7 +237,7 @@ type Queue struct {
 	lanes    map[string]*lane
 	tardy    map[uint32]tardiness // by Kind
 	series   []string             // all the sequences that members have drawn from
-	parked   []*Batch             // whose turns wait for guests
+	parked   []*Batch             // whose turns wait for guests or an Inspection
 	claims   map[string]ID
 	released [2]map[string]bool // claims that have lately ended: the newer and the older
 	counted  time.Time          // the crowds
@@ -240,6 +248,8 @@ type Queue struct {
 	vacated  uint64    // the pass that follows the last holder's end
 	jammed   uint64    // the pass that follows the last in which a guest waited for batches
 	joined   time.Time // when a member last asked for anything
+	drew     time.Time // when a client was last given ids with a ticket
+	branched time.Time // when a statement last had a turn to draw for itself
 	overdue  time.Time // when one was last found to have used up its preparedPatience
 	tempo    tempo
 	cells    int
@@ -348,7 +358,10 @@ func (q *Queue) release(now time.Time, t *txn) {
 		if r.holders[0] == t && (len(r.holders) > 1 || r.number == q.passes && r.queued > 0) {
 			r.relayed = now
 		}
-		r.holders, r.seen, r.vacated, q.vacated = without(r.holders, t), now, q.passes+1, q.passes+1
+		// A guest keeps no member waiting. If each had some promoted, they would starve the holders of their other rows.
+		if r.holders, r.seen = without(r.holders, t), now; !slices.Contains(t.visits, r) {
+			r.vacated, q.vacated = q.passes+1, q.passes+1
+		}
 		if !t.sole && !slices.Contains(t.reported, r) {
 			r.doubt()
 			r.known = false

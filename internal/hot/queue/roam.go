@@ -53,7 +53,7 @@ func (a *advance) roam(t *txn) {
 	case t.Pin:
 		answer.Awaited = slices.DeleteFunc(a.ticketedRows(t, a.wouldBePassed), a.isInUse)
 		for _, name := range answer.Awaited {
-			a.rows[name].beginLook(a.now)
+			a.rows[name].beginLook(a.now, true)
 			answer.Traces = append(answer.Traces, a.rows[name].trace)
 		}
 		t.roams, t.heldSince, t.pinned = t.Rows, a.now, answer.Awaited
@@ -115,7 +115,7 @@ func (a *advance) hasTickets(table string) bool {
 
 // wouldBePassed says whether a transaction has ids that a foreigner could spoil, and is likely to commit them.
 func (a *advance) wouldBePassed(t *txn) bool {
-	return t.ticket != nil && t.ticket.first != 0 && (t.batch != nil && t.ticket.holds() || a.worthWaiting(t, a.now))
+	return t.ticket != nil && !t.ticket.hidden && t.ticket.first != 0 && (t.batch != nil && t.ticket.holds() || a.worthWaiting(t, a.now))
 }
 
 // followsRoamer says whether a request for a ticket must wait for a roamer. One that still waits may be waiting for it.

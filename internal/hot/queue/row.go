@@ -21,6 +21,7 @@ type row struct {
 	table     string
 	state     rowState
 	doubted   bool      // someone may have locked it since the last Inspection was sent
+	pinned    bool      // that is a roamer's, and may keep its lock for long
 	inspected time.Time // when that was
 	occupied  bool      // a foreigner held it when it was last seen
 	unseen    time.Time // since when all looks have failed
@@ -41,12 +42,14 @@ type row struct {
 	drawing []*ticket         // whose statements have their turn at some sequences
 	drawnAt map[string]uint64 // by sequence, the stamp of the last such turn's end
 
-	overload overload
-	served   traffic
-	vacated  uint64    // as in Queue
-	taken    time.Time // when a holder last found it with none
-	relayed  time.Time // when a holder last left it to another
-	renewed  time.Time // when a holder of its last was
+	outnumber int // by how many its waiting holders did its members, in the last Advance
+	overload  overload
+	served    traffic
+	vacated   uint64    // as in Queue
+	taken     time.Time // when a holder last found it with none
+	batched   time.Time // when a batch last left it
+	relayed   time.Time // when a holder last left it to another
+	renewed   time.Time // when a holder of its last was
 
 	pioneer     *txn // the last to have drawn here
 	holders     []*txn
@@ -158,7 +161,9 @@ func (r *row) doubt() {
 	}
 }
 
-func (r *row) beginLook(now time.Time) { r.state, r.doubted, r.inspected = inspecting, false, now }
+func (r *row) beginLook(now time.Time, pins bool) {
+	r.state, r.doubted, r.pinned, r.inspected = inspecting, false, pins, now
+}
 
 func (r *row) foundHeld(now time.Time) {
 	r.state, r.seen, r.occupied, r.unseen = foreign, now, true, time.Time{}

@@ -18,6 +18,9 @@ var saleKinds = map[string]func(*client) bool{
 		c.rows = []string{strconv.Itoa(1000 + c.rand.IntN(9000))}
 		return c.hide() && c.commit()
 	},
+	"bridge":    func(c *client) bool { c.rows = []string{"0", "1"}; return c.hide() && c.commit() },
+	"neighbour": func(c *client) bool { c.rows = []string{"1"}; return c.hide() && c.commit() },
+	"latecomer": func(c *client) bool { c.rows = c.basket()[1:]; return c.hold(false) && c.hops(10) && c.work() },
 	"orm": func(c *client) bool {
 		c.rows = c.basket()
 		return c.show(0, "1") && c.hops(8) && c.show(1) && c.hops(6) && c.commit()
@@ -85,6 +88,42 @@ func TestAmendmentsBesideASale(t *testing.T) {
 		assert.Zero(t, refused, kind)
 		assert.LessOrEqual(t, longest, 70*time.Millisecond, kind)
 	}
+}
+
+// TestSaleOnASlowMachine would have orders wait for seconds if tickets and hidden ids took turns.
+func TestSaleOnASlowMachine(t *testing.T) {
+	t.Parallel()
+	rates := map[string]int{"order": 3250, "orm": 1750, "amendment": 200}
+	s := simulate(*firstSeed, scenario{rates: rates, slowness: 3, duration: time.Second})
+	require.Empty(t, s.faults)
+	for kind := range rates {
+		refused, longest := s.tally(kind)
+		assert.Zero(t, refused, kind)
+		assert.LessOrEqual(t, longest, 200*time.Millisecond, kind)
+	}
+}
+
+// TestGuestsStarveNoHolder has orders that are slow enough to be promoted whenever a holder leaves one of their rows.
+func TestGuestsStarveNoHolder(t *testing.T) {
+	t.Parallel()
+	rates := map[string]int{"order": 2000, "orm": 1100, "amendment": 200, "latecomer": 3}
+	s := simulate(2, scenario{rates: rates, slowness: 4, slowHops: 3, duration: 3 * time.Second})
+	require.Empty(t, s.faults)
+	refused, longest := s.tally("latecomer")
+	assert.Zero(t, refused)
+	assert.LessOrEqual(t, longest, 700*time.Millisecond)
+}
+
+// TestSlowTicketSparesOtherRows has members that share one row with a slow client's ticket, and another with the rest.
+func TestSlowTicketSparesOtherRows(t *testing.T) {
+	t.Parallel()
+	s := simulate(*firstSeed, scenario{rates: map[string]int{"bridge": 200, "neighbour": 200}, once: "laggard", hotRows: 1, duration: time.Second})
+	require.Empty(t, s.faults)
+	_, waited := s.tally("bridge")
+	require.Greater(t, waited, 400*time.Millisecond)
+	refused, longest := s.tally("neighbour")
+	assert.Zero(t, refused)
+	assert.LessOrEqual(t, longest, 100*time.Millisecond)
 }
 
 // TestAmendmentsOutnumberTheGaps has more of them come for the hottest row than there are batches.

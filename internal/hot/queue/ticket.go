@@ -14,6 +14,7 @@ type ticket struct {
 	issued      time.Time
 	first, last uint64 // the stamps of its first and last draw; 0 if it has none
 	alone       bool   // it is a Pioneer
+	hidden      bool   // it is a member's own; see hidden.go
 	counts      bool   // it keeps a place at a row that runs low
 	draws
 
@@ -73,7 +74,7 @@ func (a *advance) issue(t *txn) {
 		return
 	}
 	if seen := a.seeAnew(t); !a.allClear(t) || !seen || t.IDs && (t.drawsTooSoon() || a.followsPioneer(t)) ||
-		a.crowdsDrawers(t) || a.followsDrawer(t, t.rows) || k != nil && a.followsDrawer(t, k.rows) {
+		a.crowdsDrawers(t) || a.followsDrawer(t, t.rows, t.Sequences) || k != nil && a.followsDrawer(t, k.rows, t.Sequences) {
 		return
 	}
 	if a.stamp++; k == nil {
@@ -87,6 +88,7 @@ func (a *advance) issue(t *txn) {
 	}
 	if t.IDs {
 		t.draw(a.stamp)
+		a.drew = a.now
 	}
 	if k.counts = k.counts || t.Counts; !k.holds() {
 		verdict = Passed
@@ -165,6 +167,7 @@ func (t *txn) cover(r *row) {
 	k.rows = append(k.rows, r)
 	r.place(t)
 	if k.first != 0 {
+		r.passOwnTickets(func(*ticket) bool { return true })
 		later := func(b *Batch) bool { return b != nil && b.drawsAfter(k.first, r) }
 		k.passed = k.passed || r.drawn > k.first || r.isOutdrawn(k) || later(r.batch) || slices.ContainsFunc(r.batches, later)
 	}
@@ -181,8 +184,13 @@ func (t *txn) draw(stamp uint64) {
 			}
 		}
 	}
+	if k.first != k.last {
+		for _, r := range k.rows {
+			r.passOwnTickets(func(other *ticket) bool { return other.first > k.first })
+		}
+	}
 	k.handed = union(k.handed, t.Sequences)
-	t.use()
+	t.use(t.Sequences)
 	if k.alone = t.Pioneer; k.alone {
 		for _, r := range k.rows {
 			r.pioneer = t

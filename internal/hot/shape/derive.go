@@ -39,7 +39,7 @@ type cell struct {
 func (s *Statement) Derivation(in *Insertion, paramOIDs []uint32) *Derivation {
 	t, w := in.Table, newWriter(s, in.Table, paramOIDs)
 	stamped, _ := w.findStamps(catalog.Insert, nil)
-	if slices.Contains(in.returned, -1) || in.Skips || !in.Timed || stamped != nil || in.Cached != nil || t.RowSecurity ||
+	if slices.Contains(in.returned, -1) || in.Skips || in.Handed != nil || !in.Timed || stamped != nil || in.Cached != nil || t.RowSecurity ||
 		slices.ContainsFunc(t.Columns, func(c *Column) bool { return c.Generated }) ||
 		slices.ContainsFunc(in.Slots, func(slot Slot) bool { return !slot.Hidden && !slot.shown }) {
 		return nil
@@ -49,7 +49,7 @@ func (s *Statement) Derivation(in *Insertion, paramOIDs []uint32) *Derivation {
 	tangle := func(n *pg.Node, column func(name string) int) {
 		for _, ref := range analyze.Find[*pg.ColumnRef](n) {
 			_, name := analyze.SplitName(ref.GetFields())
-			if w.block(column(name) < 0, errUnknownCode); w.err == nil {
+			if w.block(column(name) < 0, ErrUnknownCode); w.err == nil {
 				tangled[column(name)] = true
 			}
 		}
@@ -112,11 +112,11 @@ func mayFail(n *pg.Node) bool {
 // fix takes a value that is the model's if its parameters are.
 func (d *Derivation) fix(w *writer, value *pg.Node) {
 	timed, _ := txtime.Replace(proto.CloneOf(value), "$1")
-	w.block(timed || len(analyze.Find[*pg.SQLValueFunction](value)) > 0, errUnknownCode)
+	w.block(timed || len(analyze.Find[*pg.SQLValueFunction](value)) > 0, ErrUnknownCode)
 	for _, call := range analyze.Find[*pg.FuncCall](value) {
 		schema, name := analyze.SplitName(call.GetFuncname())
 		for _, f := range w.catalog.Functions(w.plan.Path, schema, name) {
-			w.block(!w.isPure(f), errUnknownCode)
+			w.block(!w.isPure(f), ErrUnknownCode)
 		}
 	}
 	for _, ref := range analyze.Find[*pg.ParamRef](value) {

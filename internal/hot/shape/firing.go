@@ -43,14 +43,6 @@ type Source struct {
 	Define   func(*catalog.Relation) (*Table, error)
 }
 
-const (
-	errReacts  Obstacle = "a trigger can raise, skip its row or use another table, or is not for each row"
-	errTouches Obstacle = "a trigger sets a column that is tested, returned or part of a key"
-	errLog     Obstacle = "a trigger inserts into a table that could refuse the row"
-	errOwnTime Obstacle = "a trigger reads the time in a way that no store can be told"
-	errHidden  Obstacle = "a trigger could use one of the application's operators, casts or domains that run its code"
-)
-
 // triggers looks through the triggers that an update fires.
 type triggers struct {
 	Triggered
@@ -76,14 +68,14 @@ func (w *splitter) fire(p *Probe, set []int, source Source, allowed string) stri
 		ts.read(trigger.Name, def)
 		early, late = early || def.GetTiming() == before && readStamp(trigger.Source) == nil, late || def.GetTiming() != before
 	}
-	ts.block(early && late && p.picks != 1, "it has several rows, and triggers both before and after them") // a batch takes one at a time
-	ts.block(ts.query.SortedIDs, "a trigger makes an id that sorts by the clock")
+	ts.block(early && late && p.picks != 1, ErrBothTriggers) // a batch takes one at a time
+	ts.block(ts.query.SortedIDs, ErrTriggerIDs)
 	// A batch fires triggers only after all its other writes.
-	ts.block(w.table.Published || slices.ContainsFunc(ts.Logs, func(log *Table) bool { return log.Published }), "it fires a trigger, and writes a published table")
+	ts.block(w.table.Published || slices.ContainsFunc(ts.Logs, func(log *Table) bool { return log.Published }), ErrPublishedTrigger)
 	ts.keepApart(p)
-	ts.block(w.catalog.HasHiddenCode(), errHidden) // no store shows the trees of a function that it has not run
+	ts.block(w.catalog.HasHiddenCode(), ErrHidden) // no store shows the trees of a function that it has not run
 	time := w.plan.Time
-	ts.block(time.Own || time.Keyword && source.First || time.Statement || time.Spells, errOwnTime)
+	ts.block(time.Own || time.Keyword && source.First || time.Statement || time.Spells, ErrOwnTime)
 	if w.err = cmp.Or(w.err, ts.err); w.err != nil {
 		return "false"
 	}
@@ -121,12 +113,12 @@ func (w *splitter) fire(p *Probe, set []int, source Source, allowed string) stri
 // read takes one trigger.
 func (ts *triggers) read(name string, def *pg.CreateTrigStmt) {
 	at := slices.IndexFunc(ts.Table.Triggers, func(t *catalog.Trigger) bool { return t.Name == name })
-	if ts.block(at < 0, "its table is being changed"); ts.err != nil {
+	if ts.block(at < 0, ErrRedefined); ts.err != nil {
 		return
 	}
 	trigger := ts.Table.Triggers[at]
 	reaction := analyze.ReadReaction(trigger.Function, trigger.Before)
-	if ts.block(reaction == nil || !trigger.Row || def.GetIsconstraint() || def.GetTransitionRels() != nil, errReacts); ts.err != nil {
+	if ts.block(reaction == nil || !trigger.Row || def.GetIsconstraint() || def.GetTransitionRels() != nil, ErrReacts); ts.err != nil {
 		return
 	}
 	if def.GetWhenClause() != nil {
@@ -139,7 +131,7 @@ func (ts *triggers) read(name string, def *pg.CreateTrigStmt) {
 		if i := ts.table.index(name); i >= 0 {
 			ts.Touched = append(ts.Touched, ts.table.Columns[i].Number)
 		} else {
-			ts.block(true, errReacts)
+			ts.block(true, ErrReacts)
 		}
 	}
 	for _, statement := range reaction.Statements {
@@ -148,7 +140,7 @@ func (ts *triggers) read(name string, def *pg.CreateTrigStmt) {
 			continue
 		}
 		query := statement.GetSelectStmt()
-		ts.block(!proto.Equal(query, &pg.SelectStmt{TargetList: query.GetTargetList(), Op: query.GetOp(), LimitOption: query.GetLimitOption()}), errReacts)
+		ts.block(!proto.Equal(query, &pg.SelectStmt{TargetList: query.GetTargetList(), Op: query.GetOp(), LimitOption: query.GetLimitOption()}), ErrReacts)
 		for _, item := range query.GetTargetList() {
 			ts.judge(item.GetResTarget().GetVal())
 		}
@@ -171,8 +163,8 @@ func (ts *triggers) judge(n *pg.Node) {
 // insert takes a trigger's insert into a log.
 func (ts *triggers) insert(in *pg.InsertStmt) {
 	rel := target(in.GetRelation(), ts.plan, ts.catalog)
-	ts.block(!listsValues(in) || in.GetOnConflictClause() != nil || in.GetReturningList() != nil, errReacts)
-	if ts.block(rel == nil || rel == ts.Table || rel.Group != ts.Table.Group, errLog); ts.err != nil {
+	ts.block(!listsValues(in) || in.GetOnConflictClause() != nil || in.GetReturningList() != nil, ErrReacts)
+	if ts.block(rel == nil || rel == ts.Table || rel.Group != ts.Table.Group, ErrLog); ts.err != nil {
 		return
 	}
 	log, err := ts.source.Define(rel)
@@ -183,7 +175,7 @@ func (ts *triggers) insert(in *pg.InsertStmt) {
 		ts.Logs = append(ts.Logs, log)
 	}
 	ts.block(log.Obstacle != "" || log.RowSecurity || len(log.Checks) > 0 ||
-		slices.ContainsFunc(rel.Triggers, func(t *catalog.Trigger) bool { return t.Events&catalog.Insert != 0 }), errLog)
+		slices.ContainsFunc(rel.Triggers, func(t *catalog.Trigger) bool { return t.Events&catalog.Insert != 0 }), ErrLog)
 	lists := in.GetSelectStmt().GetSelectStmt().GetValuesLists()
 	if lists == nil {
 		lists = []*pg.Node{nil} // DEFAULT VALUES
@@ -204,7 +196,7 @@ func (ts *triggers) logRow(log *Table, given []*pg.Node) {
 		if value == nil && c.Default != "" {
 			value = ts.parse(c.Default)
 		}
-		if ts.block(len(c.DomainChecks) > 0 || value == nil && c.NotNull, errLog); value == nil {
+		if ts.block(len(c.DomainChecks) > 0 || value == nil && c.NotNull, ErrLog); value == nil {
 			continue
 		}
 		if ts.judge(value); isFresh(value) {
@@ -217,11 +209,11 @@ func (ts *triggers) logRow(log *Table, given []*pg.Node) {
 	for _, key := range log.Relation.ForeignKeys {
 		for i, at := range log.indexes(key.ChildColumns) {
 			record, field := analyze.SplitName(given[max(at, 0)].GetColumnRef().GetFields())
-			ts.block(key.Parent.OID != ts.Table.OID || record != "new" && record != "old" || field != key.ParentColumns[i].Name, errLog)
+			ts.block(key.Parent.OID != ts.Table.OID || record != "new" && record != "old" || field != key.ParentColumns[i].Name, ErrLog)
 		}
 	}
 	for _, u := range log.Uniques {
-		ts.block(!slices.ContainsFunc(u.Terms, func(term string) bool { return slices.Contains(fresh, term) }), errLog)
+		ts.block(!slices.ContainsFunc(u.Terms, func(term string) bool { return slices.Contains(fresh, term) }), ErrLog)
 	}
 }
 
@@ -232,13 +224,13 @@ func (ts *triggers) keepApart(p *Probe) {
 		if slices.Contains(ts.Touched, c.Number) {
 			row[i] = "NULL"
 			ts.block(len(c.DomainChecks) > 0 || c.NotNull && slices.Contains(p.Sets, c.Number) ||
-				slices.Contains(p.Reads, c.Number) || slices.Contains(p.Spec.Update.Returns, c.Number), errTouches)
+				slices.Contains(p.Reads, c.Number) || slices.Contains(p.Spec.Update.Returns, c.Number), ErrTouches)
 		}
 	}
 	touched, checks := slices.Clone(row), ts.checks(func(int) bool { return false })
 	ts.Kind = Update
 	ts.generate(row)
-	ts.block(!slices.Equal(row, touched) || ts.of(checks, row) != checks || ts.indexable(row) != ts.indexable(old) || ts.keepKeys(row) != ts.keepKeys(old), errTouches)
+	ts.block(!slices.Equal(row, touched) || ts.of(checks, row) != checks || ts.indexable(row) != ts.indexable(old) || ts.keepKeys(row) != ts.keepKeys(old), ErrTouches)
 }
 
 // unlessFailed returns NULL in place of a condition, if the store has the FailureNote.

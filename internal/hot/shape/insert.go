@@ -23,8 +23,9 @@ type Insertion struct {
 	Table  *Table
 	Spec   *Spec
 	Slots  []Slot
-	Cached []Slot // from sequences with a CACHE, which the rehearsal draws from even after an update
-	Skips  bool   // it leaves out a duplicate
+	Cached []Slot   // from sequences with a CACHE, which the rehearsal draws from even after an update
+	Skips  bool     // it leaves out a duplicate
+	Handed []Handed // by name
 
 	// Timed is whether the time goes nowhere but into columns as it is, so that another time can still take its place.
 	Timed   bool
@@ -83,6 +84,7 @@ type Row struct {
 	Parents   []Parent
 	Settings  [][]byte // the values of the Spec's
 	Returning [][]byte
+	Text      []byte // of the whole row, if the insertion has Handed
 
 	nextUsed [][]byte // for each of the spaced columns, the next higher value that a stored row has
 }
@@ -119,9 +121,9 @@ func (s *Statement) RehearseInsert(t *Table, paramOIDs []uint32, store Source) (
 	if lists == nil {
 		lists = []*pg.Node{nil} // DEFAULT VALUES
 	}
-	w.block(len(lists) > maxRows, "it has too many rows")
-	w.block(in.GetOverride() == pg.OverridingKind_OVERRIDING_USER_VALUE, "it overrides its own values")
-	w.block(!w.hasArbiter(in.GetOnConflictClause().GetInfer()), "its ON CONFLICT names no plain unique key")
+	w.block(len(lists) > maxRows, ErrManyRows)
+	w.block(in.GetOverride() == pg.OverridingKind_OVERRIDING_USER_VALUE, ErrOverrides)
+	w.block(!w.hasArbiter(in.GetOnConflictClause().GetInfer()), ErrArbiter)
 	var rows []string
 	random := slices.Repeat([]bool{true}, len(t.Columns))
 	for n, list := range lists[:min(len(lists), maxRows)] {
@@ -142,7 +144,8 @@ func (s *Statement) RehearseInsert(t *Table, paramOIDs []uint32, store Source) (
 	uniques, parents := w.uniqueProbes(r, random), w.parentProbes(r, store.Has)
 	returning := w.returning(aliasOf(in.GetRelation()))
 	policies, settings := w.policies(r.Spec)
-	dependent, shown := derived+policies+w.indexed()+strings.Join(parents, "")+w.checks(func(int) bool { return false }), strings.Join(returning, "")
+	text := w.hand(r)
+	dependent, shown := strings.Join(text, "")+derived+policies+w.indexed()+strings.Join(parents, "")+w.checks(func(int) bool { return false }), strings.Join(returning, "")
 	for i := range r.Slots {
 		slot := &r.Slots[i]
 		slot.Hidden = slot.Column >= 0 && random[slot.Column] && !strings.Contains(dependent, ColumnName(t.Columns[slot.Column].Number)) &&
@@ -162,6 +165,9 @@ func (s *Statement) RehearseInsert(t *Table, paramOIDs []uint32, store Source) (
 	if t.RowSecurity {
 		fits = append(fits, policies)
 	}
+	if text != nil {
+		fits = append(fits, exactText)
+	}
 	if s.Returns || in.GetOnConflictClause() != nil {
 		fits = append(fits, may("SELECT", t.Table))
 	}
@@ -170,7 +176,7 @@ func (s *Statement) RehearseInsert(t *Table, paramOIDs []uint32, store Source) (
 			fits = append(fits, mayDraw(slot.Sequence))
 		}
 	}
-	list := slices.Concat(w.values(), []string{strings.Join(slices.Compact(fits), " AND "), passes}, uniques, parents, w.spaces(r), settings, returning)
+	list := slices.Concat(w.values(), []string{strings.Join(slices.Compact(fits), " AND "), passes}, uniques, parents, w.spaces(r), text, settings, returning)
 	r.Returns, w.query.SQL = len(returning), fmt.Sprintf("SELECT %s FROM %s", strings.Join(list, ", "), source)
 	for _, item := range returning {
 		r.returned = append(r.returned, slices.Index(t.image(), strings.Trim(item, "()")))
@@ -219,10 +225,10 @@ func (w *writer) givenValues(items []*pg.Node) []*pg.Node {
 	named := w.tree.GetInsertStmt().GetCols()
 	for i, item := range items {
 		if i < len(named) {
-			w.block(named[i].GetResTarget().GetIndirection() != nil, "it sets a part of a column")
+			w.block(named[i].GetResTarget().GetIndirection() != nil, ErrPartOfColumn)
 			i = w.table.index(named[i].GetResTarget().GetName())
 		}
-		if w.block(i < 0 || i >= len(given), "its table is being changed"); w.err == nil && item.GetSetToDefault() == nil {
+		if w.block(i < 0 || i >= len(given), ErrRedefined); w.err == nil && item.GetSetToDefault() == nil {
 			given[i] = item
 		}
 	}
@@ -241,7 +247,7 @@ func (w *writer) insertedRow(r *Insertion, n int, items []*pg.Node, fresh []bool
 		if value == nil && c.Default != "" && !c.Generated {
 			value = w.parse(c.Default)
 		}
-		w.block(!c.Portable && (c.Generated || value != nil && !value.GetAConst().GetIsnull()), errType)
+		w.block(!c.Portable && (c.Generated || value != nil && !value.GetAConst().GetIsnull()), ErrType)
 		if value == nil {
 			row[i], fresh[i] = "NULL::"+c.Base, false
 			continue
@@ -249,8 +255,8 @@ func (w *writer) insertedRow(r *Insertion, n int, items []*pg.Node, fresh []bool
 		_, function := analyze.SplitName(value.GetFuncCall().GetFuncname())
 		fresh[i] = fresh[i] && isFresh(value) && (function != "nextval" || w.table.isID(c) || !w.isKey(i))
 		w.draw = func(sequence *catalog.Relation) string {
-			w.block(len(analyze.Find[*pg.CaseExpr](value))+len(analyze.Find[*pg.CoalesceExpr](value)) > 0, "it may or may not draw an id")
-			w.block(c.Identity && given[i] != nil, "it draws its own id for an identity column")
+			w.block(len(analyze.Find[*pg.CaseExpr](value))+len(analyze.Find[*pg.CoalesceExpr](value)) > 0, ErrMayDraw)
+			w.block(c.Identity && given[i] != nil, ErrOwnIdentity)
 			if draws, listed = draws+1, listed || given[i] != nil; !slices.Contains(r.Spec.Sequences, sequence.Qualified) {
 				r.Spec.Sequences = append(r.Spec.Sequences, sequence.Qualified)
 			}
@@ -270,7 +276,7 @@ func (w *writer) insertedRow(r *Insertion, n int, items []*pg.Node, fresh []bool
 		row[i] = c.assign(w.now(value, w.noColumns), c.Base)
 	}
 	w.draw = nil
-	w.block(draws > 1 && listed && w.RowCount() > 1, "its rows draw several ids, in another order than that of their columns")
+	w.block(draws > 1 && listed && w.RowCount() > 1, ErrDrawOrder)
 	return row
 }
 
@@ -337,7 +343,7 @@ func (w *writer) uniqueProbes(r *Insertion, fresh []bool) (list []string) {
 // PostgreSQL's count of the entries that it has read shows those. A first look marks the dead ones, which a second then skips.
 func (w *writer) hasKey(u Unique, condition string) string {
 	if w.table.RowSecurity {
-		w.block(u.NullsEqual, errPolicy)
+		w.block(u.NullsEqual, ErrPolicy)
 		return fmt.Sprintf("CASE WHEN %s THEN false END", w.table.lacks(u, condition))
 	}
 	exists := fmt.Sprintf("EXISTS (SELECT FROM %s WHERE %s OFFSET 0)", w.table.Table, condition)
@@ -408,12 +414,12 @@ func (w *writer) parentProbes(r *Insertion, together func(*catalog.Relation) boo
 		for i, at := range w.table.indexes(key.ChildColumns) {
 			c, parent := w.table.Columns[at], key.ParentColumns[i]
 			alike := baseOID(key.ChildColumns[i]) == baseOID(parent) || family(c.BaseOID) != 0 && family(c.BaseOID) == family(baseOID(parent))
-			w.block(!alike || !c.hasKeyText() || c.hasOwnCollation() || parent.Collation != "", "a foreign key is not of numbers, uuids, texts, dates or enums")
+			w.block(!alike || !c.hasKeyText() || c.hasOwnCollation() || parent.Collation != "", ErrKeyType)
 			ref.ParentColumns, ref.Types = append(ref.ParentColumns, parent.Quoted), append(ref.Types, c.Base)
 			equal = append(equal, parent.Quoted+" = "+ColumnName(c.Number))
 		}
-		w.block(key.MatchFull && len(equal) > 1, "a foreign key is MATCH FULL")
-		w.block(key.Parent.Kind == catalog.Table && key.Parent.Children != nil, "a parent has heirs")
+		w.block(key.MatchFull && len(equal) > 1, ErrMatchFull)
+		w.block(key.Parent.Kind == catalog.Table && key.Parent.Children != nil, ErrParentHeirs)
 		r.Spec.References, r.local = append(r.Spec.References, ref), append(r.local, together(key.Parent))
 		if together(key.Parent) && slices.Contains(w.table.ClosedParents, ref.Parent) { // it must be the transaction's own
 			list = append(list, "false", "false")
@@ -449,6 +455,9 @@ func (r *Insertion) Read(result wire.Result) []Row {
 			}
 		}
 		row.nextUsed, fields = fields[:len(r.spaced)], fields[len(r.spaced):]
+		if r.Handed != nil {
+			row.Text, fields = fields[0], fields[1:]
+		}
 		row.Settings, row.Returning = fields[:len(r.Spec.Settings)], fields[len(r.Spec.Settings):]
 		row.Allowed = row.Allowed && (!row.Contested || !r.Table.RowSecurity)
 	}

@@ -3,6 +3,7 @@ package shape
 import (
 	"context"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"time"
 
@@ -113,11 +114,16 @@ func (l *Library) ask(want enquiry) ([]byte, error) {
 	if err != nil {
 		return nil, err
 	}
-	ctx, cancel := context.WithTimeout(l.stores.Context(), askWait)
+	wait, crowded := askWait, at.Peers() > store.FewRouters
+	if crowded { // if each read for itself, none would end in time
+		wait = 2 * readWait
+	}
+	ctx, cancel := context.WithTimeout(l.stores.Context(), wait)
 	defer cancel()
 	request, _ := json.Marshal(want) //nolint:errchkjson // nothing in it can fail
-	if text, err := l.coordinators.Call(ctx, at.Index, libraryMethod, request); err == nil {
-		return text, nil
+	text, err := l.coordinators.Call(ctx, at.Index, libraryMethod, request)
+	if err == nil || crowded && !errors.Is(err, rpc.ErrNotSent) && !errors.Is(err, rpc.ErrLost) {
+		return text, err
 	}
 	return l.read(want)
 }

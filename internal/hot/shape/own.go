@@ -43,18 +43,18 @@ func (s *Statement) Picks(q *wire.Query, t *Table, row [][]byte) bool {
 // RehearseAmendment writes the rehearsal. Its Own needs are the row's values.
 func (s *Statement) RehearseAmendment(t *Table, paramOIDs []uint32, source Source) (*Amendment, error) {
 	w, u := newWriter(s, t, paramOIDs), s.tree.GetUpdateStmt()
-	w.block(u.GetFromClause() != nil, "it reads another table")
-	w.block(slices.ContainsFunc(t.Columns, (*Column).hasOwnCollation), errType) // its checks would take a new value's for an explicit one
+	w.block(u.GetFromClause() != nil, ErrOtherTable)
+	w.block(slices.ContainsFunc(t.Columns, (*Column).hasOwnCollation), ErrType) // its checks would take a new value's for an explicit one
 	if w.err != nil {
 		return nil, w.err
 	}
 	alias := aliasOf(u.GetRelation())
 	row, passes, keeps := w.updated(w.columnsOf(alias), w.evaluateNow)
-	w.block(w.fired != nil, errTrigger)
+	w.block(w.fired != nil, ErrTrigger)
 	old, stamped := t.image(), t.image() // if the insert must run after all, its stamps fire on the amended row
 	w.stamp(stamped, w.stamps(catalog.Insert, nil), w.evaluateNow)
 	for i := range stamped {
-		w.block(stamped[i] != old[i] && row[i] != old[i] && row[i] != stamped[i], errTrigger)
+		w.block(stamped[i] != old[i] && row[i] != old[i] && row[i] != stamped[i], ErrTrigger)
 	}
 	returning := w.returning(alias)
 	w.query.SQL = fmt.Sprintf("SELECT %s FROM (SELECT %s, %s AND %s AND %s AS cleave_fits FROM (SELECT %s) cleave_old WHERE %s OFFSET 0) cleave_new",
@@ -265,16 +265,16 @@ func (r *Reading) Rehearse(tables []*Table, counts []int, paramOIDs []uint32, so
 		w.note(err)
 	}
 	for _, call := range analyze.Find[*pg.FuncCall](tree) {
-		w.block(w.call(call) != "", errUnknownCode)
+		w.block(w.call(call) != "", ErrUnknownCode)
 	}
 	for _, cast := range analyze.Find[*pg.TypeCast](tree) {
 		w.checkCast(cast)
 	}
 	for _, ref := range analyze.Find[*pg.ColumnRef](tree) { // a whole row would be of another type, and f in t.f could be a function
 		_, name := analyze.SplitName(ref.GetFields())
-		w.block(name != "" && !slices.ContainsFunc(tables, func(t *Table) bool { return t.index(name) >= 0 }), "it uses a whole row or a system column")
+		w.block(name != "" && !slices.ContainsFunc(tables, func(t *Table) bool { return t.index(name) >= 0 }), ErrWholeRow)
 	}
-	w.block(w.mayBeTime(), "it may spell a time as a word")
+	w.block(w.mayBeTime(), ErrTimeWord)
 	next, values := 0, 0
 	analyze.Replace(tree, func(n *pg.Node) *pg.Node {
 		if n.GetRangeVar() == nil {

@@ -24,8 +24,6 @@ type Policy struct {
 	Admits, Shows string   // a new row; a stored one
 }
 
-const errPolicy Obstacle = "its table has row security that depends on more than the row, the role and custom settings"
-
 // policies returns the condition that the role may both insert a row and see it, and an expression for each setting that it gives the Spec.
 func (w *writer) policies(spec *Spec) (passes string, settings []string) {
 	if spec.RowSecurity = w.table.RowSecurity; !spec.RowSecurity {
@@ -36,7 +34,7 @@ func (w *writer) policies(spec *Spec) (passes string, settings []string) {
 	admits, shows := w.combine(func(p Policy) string { return p.Admits }), w.combine(func(p Policy) string { return p.Shows })
 	w.repeats = false
 	read := slices.Compact(slices.Sorted(slices.Values(w.query.Rereads[earlier:])))
-	w.block(slices.ContainsFunc(read, func(name string) bool { return !strings.Contains(name, ".") }), errPolicy)
+	w.block(slices.ContainsFunc(read, func(name string) bool { return !strings.Contains(name, ".") }), ErrPolicy)
 	// Its casts and operators may heed any style. A batch's inserts keep its own search_path, which only current_schema could show.
 	spec.Settings = slices.DeleteFunc(append(read, styles...), func(name string) bool { return name == "search_path" })
 	for _, name := range spec.Settings {
@@ -73,16 +71,16 @@ func (w *writer) combine(expression func(Policy) string) string {
 // plainPolicy returns an expression as the rehearsal evaluates it. The batch must get the same result.
 func (w *writer) plainPolicy(expression string) string {
 	n, timeUses := w.parse(expression), w.timeUses
-	w.block(len(analyze.Find[*pg.SubLink](n)) > 0, errPolicy)
+	w.block(len(analyze.Find[*pg.SubLink](n)) > 0, ErrPolicy)
 	for _, keyword := range analyze.Find[*pg.SQLValueFunction](n) {
-		w.block(keyword.GetOp() == pg.SQLValueFunctionOp_SVFOP_CURRENT_SCHEMA, errPolicy)
+		w.block(keyword.GetOp() == pg.SQLValueFunctionOp_SVFOP_CURRENT_SCHEMA, ErrPolicy)
 	}
 	for _, call := range analyze.Find[*pg.FuncCall](n) {
 		schema, name := analyze.SplitName(call.GetFuncname())
-		w.block(name != "current_setting" && !slices.ContainsFunc(w.catalog.Functions(nil, schema, name), w.isPure), errPolicy)
+		w.block(name != "current_setting" && !slices.ContainsFunc(w.catalog.Functions(nil, schema, name), w.isPure), ErrPolicy)
 	}
 	text := w.now(n, w.columnsOf(""))
-	w.block(w.timeUses > timeUses, errPolicy)
+	w.block(w.timeUses > timeUses, ErrPolicy)
 	return text
 }
 

@@ -22,11 +22,10 @@ type Resolved struct {
 	Results []uint32 // the types of its columns, by the first store's OIDs
 
 	Listed bool // it runs no code but PostgreSQL's, or immutable code in C, and makes no time of a text
+	OfRows bool // the same, but that it may use rows of named types
 	Bare   bool // it means the same of values that have lost their domains and collations, with only pg_catalog on the search_path
 	Fixed  bool // and under any settings
 }
-
-const errUnlisted Obstacle = "it uses a function, operator, cast or type of the application, or makes a time of a text"
 
 // listedNodes has the names of all supported versions of PostgreSQL.
 var listedNodes = strings.Fields(`QUERY RANGETBLENTRY RTE RTEPERMISSIONINFO RANGETBLREF RANGETBLFUNCTION ALIAS FROMEXPR JOINEXPR TARGETENTRY
@@ -66,13 +65,14 @@ func Resolve(ctx context.Context, conn wire.Execer, trees string) (r Resolved, _
 	}
 	all, added := func(uint32) bool { return true }, func(oid uint32) bool { return oid >= firstUserOID }
 	operators, parsed := oids(usedOperators, added), oids(parsedTypes, all)
-	results, err := conn.Exec(ctx, wire.Text(`SELECT * FROM cleave.judge_resolved($1, $2, $3, $4, $5)`, literal.Array(oids(usedFunctions, all)), literal.Array(operators),
-		literal.Array(oids(madeTypes, added)), literal.Array(parsed), literal.Array(volatile)))
+	results, err := conn.Exec(ctx, wire.Text(`SELECT j.*, (cleave.judge_resolved($1, $2, cleave.without_rows($3), $4, $5)).listed FROM cleave.judge_resolved($1, $2, $3, $4, $5) j`,
+		literal.Array(oids(usedFunctions, all)), literal.Array(operators), literal.Array(oids(madeTypes, added)), literal.Array(parsed), literal.Array(volatile)))
 	if err != nil {
 		return r, err
 	}
 	nodes := nodeNames.FindAllStringSubmatch(trees, -1)
-	r.Listed = string(results[0].Rows[0][0]) == "t" && nodes != nil && !slices.ContainsFunc(nodes, func(m []string) bool { return !slices.Contains(listedNodes, m[1]) })
+	r.OfRows = string(results[0].Rows[0][2]) == "t" && nodes != nil && !slices.ContainsFunc(nodes, func(m []string) bool { return !slices.Contains(listedNodes, m[1]) })
+	r.Listed = r.OfRows && string(results[0].Rows[0][0]) == "t"
 	r.Bare = r.Listed && operators == nil && oids(castDomains, all) == nil && oids(usedCollations, func(oid uint32) bool { return oid != defaultCollation }) == nil
 	r.Fixed = r.Bare && string(results[0].Rows[0][1]) == "t" && parsed == nil &&
 		oids(constantTypes, func(oid uint32) bool { return !added(oid) && !slices.Contains(fixedConstants, oid) }) == nil
@@ -87,7 +87,7 @@ func (w *writer) resolve(source Source) (statement, rehearsal Resolved) {
 func (w *writer) describe(source Source, sql string, oids []uint32) (r Resolved) {
 	if w.err == nil {
 		r, w.err = source.Describe(sql, oids)
-		w.block(!r.Listed, errUnlisted)
+		w.block(!r.Listed && (w.Kind != Insert || !r.OfRows), ErrUnlisted) // an insert's values are evaluated only by its rehearsal
 	}
 	return r
 }

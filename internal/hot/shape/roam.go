@@ -28,7 +28,7 @@ func Range(sql string, plan *analyze.Plan, cat *catalog.Catalog) (*catalog.Relat
 	}
 	w := &writer{Statement: &Statement{Kind: Read, plan: plan, catalog: cat}}
 	for _, call := range analyze.Find[*pg.FuncCall](keys) {
-		w.block(w.call(call) != "", errUnknownCode)
+		w.block(w.call(call) != "", ErrUnknownCode)
 	}
 	table := target(name, plan, cat)
 	if table == nil || RowKey(table) == nil || w.err != nil || len(analyze.Find[*pg.LockingClause](keys)) > 0 {

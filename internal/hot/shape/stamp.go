@@ -16,15 +16,21 @@ import (
 // A stamp is a trigger that gives columns of its row the transaction's time, whatever the row, and does nothing else.
 // The rehearsal makes those assignments, so that a client can be shown an insert's, and a batch can sum its updates. See journal/triggers.md.
 
-const (
-	errTrigger Obstacle = "a trigger does more than stamp its row with now()"
-	errType    Obstacle = "a value is of a type that cannot be carried"
-)
-
 const before = 2 // a trigger's timing
 
-// firedBy yields the triggers that an event may fire. Set lists the columns that an update names.
+// firedBy is triggersOf without those that a router runs.
 func (w *writer) firedBy(event catalog.Event, set []int) iter.Seq2[Trigger, *pg.CreateTrigStmt] {
+	return func(yield func(Trigger, *pg.CreateTrigStmt) bool) {
+		for trigger, def := range w.triggersOf(event, set) {
+			if !w.isHanded(trigger.Name) && !yield(trigger, def) {
+				return
+			}
+		}
+	}
+}
+
+// triggersOf yields the triggers that an event may fire. Set lists the columns that an update names.
+func (w *writer) triggersOf(event catalog.Event, set []int) iter.Seq2[Trigger, *pg.CreateTrigStmt] {
 	mayChange := func(n *pg.Node) bool {
 		i := w.table.index(n.GetString_().GetSval())
 		return i < 0 || slices.Contains(set, i) || w.table.Columns[i].Generated
@@ -45,7 +51,7 @@ func (w *writer) firedBy(event catalog.Event, set []int) iter.Seq2[Trigger, *pg.
 // stamps returns the columns that an event stamps. Any other trigger is an obstacle.
 func (w *writer) stamps(event catalog.Event, set []int) []int {
 	columns, only := w.findStamps(event, set)
-	w.block(!only, errTrigger)
+	w.block(!only, ErrTrigger)
 	return columns
 }
 

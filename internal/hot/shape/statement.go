@@ -38,6 +38,7 @@ type Statement struct {
 	tree     *pg.Node
 	key      []*catalog.Column // that picks the rows
 	keyTerms []*pg.Node
+	nested   bool    // it has a subquery
 	picks    [][]int // for each row, the parameters that hold its key; nil if the text does not tell
 }
 
@@ -47,7 +48,7 @@ func Recognize(sql string, plan *analyze.Plan, cat *catalog.Catalog) *Statement 
 	if err != nil {
 		return nil
 	}
-	s := &Statement{SQL: sql, plan: plan, catalog: cat, tree: tree, Returns: len(analyze.Results(tree)) > 0}
+	s := &Statement{SQL: sql, plan: plan, catalog: cat, tree: tree, Returns: len(analyze.Results(tree)) > 0, nested: analyze.Find[*pg.SubLink](tree) != nil}
 	insert, update, remove, query := tree.GetInsertStmt(), tree.GetUpdateStmt(), tree.GetDeleteStmt(), tree.GetSelectStmt()
 	switch {
 	case insert != nil && listsValues(insert):
@@ -248,16 +249,38 @@ func (s *Statement) Rows(store string, q *wire.Query) (names []string, exact boo
 	return names, exact && names != nil
 }
 
+// RowWithKey returns the RowName that a value of some type would have as the table's key, or "".
+func (s *Statement) RowWithKey(store string, typeOID uint32, value []byte) string {
+	text, ok := Text(typeOID, value)
+	if key := RowKey(s.Table); ok && len(key) == 1 {
+		if value, ok = Binary(baseOID(key[0]), text); ok {
+			return RowName(store, s.Table.Qualified, [][]byte{value})
+		}
+	}
+	return ""
+}
+
 // PicksOne says whether one execution of an update can read and change no row but the one that has certain values of a unique key.
 // Its stored functions are left to the caller.
 func (s *Statement) PicksOne(q *wire.Query) bool {
-	if s.Kind != Update || len(s.picks) != 1 || s.tree.GetUpdateStmt().GetFromClause() != nil || analyze.Find[*pg.SubLink](s.tree) != nil ||
+	return s.Kind == Update && len(s.picks) == 1 && s.PicksOnly(q)
+}
+
+// PicksOnly is PicksOne for any number of rows, and for a query that locks them too.
+// That must not sort them, which it would do by the versions that it finds before it waits.
+func (s *Statement) PicksOnly(q *wire.Query) bool {
+	if len(s.picks) > 1 && s.tree.GetSelectStmt().GetSortClause() != nil {
+		return false
+	}
+	if len(s.picks) == 0 || s.tree.GetDeleteStmt() != nil || s.tree.GetSelectStmt().GetWithClause() != nil || s.tree.GetUpdateStmt().GetFromClause() != nil || s.nested ||
 		s.Table.RowSecurity || s.Table.HasRules || len(s.Table.Children) > 0 && s.Table.Kind != catalog.PartitionedTable {
 		return false
 	}
-	for i, param := range s.picks[0] {
-		if _, exact := paramText(q, param, baseOID(s.key[i])); !exact || s.key[i].Collation != "" {
-			return false
+	for _, params := range s.picks {
+		for i, param := range params {
+			if _, exact := paramText(q, param, baseOID(s.key[i])); !exact || s.key[i].Collation != "" {
+				return false
+			}
 		}
 	}
 	return true

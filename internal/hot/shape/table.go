@@ -91,9 +91,6 @@ type Index struct {
 // Trigger is one of the application's. Language is empty if its function has settings that could matter.
 type Trigger struct{ Name, Definition, Source, Language string }
 
-// ErrPublished is the obstacle that a table's owner can lift.
-const ErrPublished Obstacle = "a table is in a publication, and not under hot_rows.merge_in_feeds"
-
 // decodeTable takes what tableSQL has returned. Merges says that its feeds may get several transactions as one.
 func decodeTable(text []byte, rel *catalog.Relation, store string, merges bool) (*Table, error) {
 	target := Target{Store: store, Table: rel.Qualified, Group: rel.Group}
@@ -106,13 +103,13 @@ func decodeTable(text []byte, rel *catalog.Relation, store string, merges bool) 
 		t.Obstacle = ErrPublished
 	}
 	if !slices.EqualFunc(t.Columns, rel.Columns, func(a *Column, b *catalog.Column) bool { return a.Name == b.Name }) {
-		t.Obstacle = "its table is being changed"
+		t.Obstacle = ErrRedefined
 	}
 	if rel.Drift != nil && (rel.Drift.Columns != nil || rel.Drift.Rows || rel.Drift.Code) || !t.hasRowKey() {
-		t.Obstacle = "its table was changed on a direct connection"
+		t.Obstacle = ErrDrifted
 	}
 	if t.Obstacle == "" && bytes.Contains(text, []byte("'::money")) {
-		t.Obstacle = "its table's definition has an amount of money, which is read by lc_monetary"
+		t.Obstacle = ErrMoney
 	}
 	return t, nil
 }
@@ -161,7 +158,7 @@ func (t *Table) Keys() (*Probe, error) {
 	for _, i := range t.indexes(RowKey(t.Relation)) {
 		if w.err == nil {
 			change.Key = append(change.Key, field(t.Columns[i]))
-			w.block(field(t.Columns[i]).Carrier == 0, errType)
+			w.block(field(t.Columns[i]).Carrier == 0, ErrType)
 		}
 	}
 	return &Probe{Query: Query{SQL: "SELECT " + may("UPDATE", t.Table) + " AND " + may("SELECT", t.Table)}, Table: t, Spec: &Spec{Target: t.Target, Update: change}}, w.err

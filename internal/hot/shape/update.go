@@ -27,6 +27,8 @@ type Probe struct {
 	Spec  *Spec
 	Sets  []int // the numbers of the columns that it changes
 	Reads []int // and of those that its condition and checks read
+	// RunsOut says that its condition or a check reads what it changes, so that a row may have enough for only so many.
+	RunsOut bool
 	Triggered
 
 	picks int // how many rows the key must find; 0 if the text does not tell
@@ -66,8 +68,8 @@ func (s *Statement) RehearseUpdate(t *Table, paramOIDs []uint32, source Source) 
 		return nil, w.err
 	}
 	// PostgreSQL checks such a key at the second update of a row in one transaction.
-	w.block(slices.ContainsFunc(s.Table.ForeignKeys, func(k *catalog.ForeignKey) bool { return !k.Validated }), "its table has a foreign key that is not valid")
-	w.block(t.PublishedWrites == "inserts", "a publication may refuse its update")
+	w.block(slices.ContainsFunc(s.Table.ForeignKeys, func(k *catalog.ForeignKey) bool { return !k.Validated }), ErrInvalidKey)
+	w.block(t.PublishedWrites == "inserts", ErrPublication)
 	w.repeats = true
 	from, resolve := w.sources(u)
 	guard := []string{"true"}
@@ -80,6 +82,7 @@ func (s *Statement) RehearseUpdate(t *Table, paramOIDs []uint32, source Source) 
 	passes = "(" + passes + " AND " + keeps + ")"
 	change := &Change{Guard: "(" + strings.Join(guard, " AND ") + ")", Passes: passes, Sets: map[int]string{}}
 	p := &Probe{Table: t, Spec: &Spec{Target: t.Target, Update: change}, picks: len(s.picks)}
+	p.RunsOut = w.of(change.Guard, row) != change.Guard || w.checksChange(row)
 	if !s.Returns { // a column that was added before its rehearsal is nothing to it, and a Step tells of any later one
 		p.Spec.Target = t.Present
 	}
@@ -119,7 +122,7 @@ func (s *Statement) RehearseUpdate(t *Table, paramOIDs []uint32, source Source) 
 		strings.Join(keys, ", "), change.Guard, allowed, passes,
 		w.of(holds, row), w.of(holds, w.afterRivals(row, 1)), keeps, CountColumns(literal.Text(t.Table)), w.of(holds, w.afterRivals(row, ampleAt)), tail.String(), strings.Join(inner, ", "), from, strings.Join(keyTerms, " AND "), maxRows+1)
 	statement, rehearsal := w.resolve(source)
-	if w.block(!statement.Bare || !rehearsal.Bare, errNotPlain); w.err != nil {
+	if w.block(!statement.Bare || !rehearsal.Bare, ErrNotPlain); w.err != nil {
 		return nil, w.err
 	}
 	p.Query = w.query
@@ -169,7 +172,7 @@ func (w *splitter) sources(u *pg.UpdateStmt) (from string, resolve columns) {
 				names, values = item.GetRangeFunction().GetAlias(), call.GetArgs()
 			}
 		}
-		w.block(values == nil || len(analyze.Find[*pg.SubLink](item)) > 0 || len(analyze.Find[*pg.SQLValueFunction](item)) > 0, "it reads another table")
+		w.block(values == nil || len(analyze.Find[*pg.SubLink](item)) > 0 || len(analyze.Find[*pg.SQLValueFunction](item)) > 0, ErrOtherTable)
 		for _, value := range values {
 			w.adapt(value, w.noColumns)
 		}
@@ -198,12 +201,12 @@ func (w *writer) updated(resolve columns, evaluate func(*pg.Node, columns, *Colu
 	var set []int
 	for _, item := range w.tree.GetUpdateStmt().GetTargetList() {
 		i, value := w.table.index(item.GetResTarget().GetName()), item.GetResTarget().GetVal()
-		w.block(item.GetResTarget().GetIndirection() != nil, "it sets a part of a column")
-		if w.block(i < 0, "its table is being changed"); w.err != nil {
+		w.block(item.GetResTarget().GetIndirection() != nil, ErrPartOfColumn)
+		if w.block(i < 0, ErrRedefined); w.err != nil {
 			return row, "false", "false"
 		}
 		c := w.table.Columns[i]
-		if w.block(!c.Portable || c.Generated, errType); value.GetSetToDefault() != nil && c.Default != "" {
+		if w.block(!c.Portable || c.Generated, ErrType); value.GetSetToDefault() != nil && c.Default != "" {
 			value = w.parse(c.Default)
 		}
 		row[i], set = evaluate(value, resolve, c), append(set, i)
@@ -217,6 +220,19 @@ func (w *writer) updated(resolve columns, evaluate func(*pg.Node, columns, *Colu
 	passes = w.of(w.checks(func(i int) bool { return row[i] != old[i] }), row)
 	keeps = w.keepKeys(row)
 	return row, passes, "(" + keeps + " AND " + w.indexable(row) + ")"
+}
+
+// checksChange says whether a check of the table or of a domain reads a column that differs in an image.
+func (w *writer) checksChange(row image) bool {
+	for i, old := range w.table.image() {
+		if row[i] != old && len(w.table.Columns[i].DomainChecks) > 0 {
+			return true
+		}
+	}
+	return slices.ContainsFunc(w.table.Checks, func(check string) bool {
+		check = w.stored(check, w.columnsOf(""))
+		return w.of(check, row) != check
+	})
 }
 
 // keepKeys takes the changes of keys out of an image, since an ORM may write a key's present value back. It returns the
@@ -291,10 +307,10 @@ func (w *splitter) split(n *pg.Node, resolve columns, target *Column) string {
 			plain = false
 		}
 		if !readsRow(n) {
-			w.block(len(analyze.Find[*pg.CollateClause](n)) > 0, errNotPlain) // an input carries no collation
+			w.block(len(analyze.Find[*pg.CollateClause](n)) > 0, ErrNotPlain) // an input carries no collation
 			return w.parse(input(w.now(n, resolve), nil))
 		}
-		w.block(!plain, errNotPlain)
+		w.block(!plain, ErrNotPlain)
 		if ref := n.GetColumnRef(); ref != nil {
 			_, name := analyze.SplitName(ref.GetFields())
 			w.read = append(w.read, w.table.Columns[w.table.index(name)])
@@ -322,10 +338,8 @@ func (w *splitter) resolveChanges(change *Change, source Source) {
 		operands = append(operands, "NULL::"+f.Type+" AS "+InputName(i))
 	}
 	sql := fmt.Sprintf("SELECT %s FROM (SELECT %s) cleave_row", strings.Join(w.changes, ", "), strings.Join(operands, ", "))
-	w.block(!w.describe(source, sql, nil).Fixed, errNotPlain)
+	w.block(!w.describe(source, sql, nil).Fixed, ErrNotPlain)
 }
-
-const errNotPlain Obstacle = "it does more with its row than arithmetic and comparisons"
 
 // afterRivals is the row after some like updates: each number moves as far again, and the rest is set.
 func (w *splitter) afterRivals(row image, times int) image {
@@ -358,13 +372,13 @@ func (w *splitter) describeImage(p *Probe, row image, returned []string) (sums [
 			p.Reads = append(p.Reads, c.Number)
 		}
 		if strings.Contains(used, old[i]) {
-			w.block(c.hasOwnCollation(), errType)
+			w.block(c.hasOwnCollation(), ErrType)
 			change.Image = append(change.Image, field(c))
 		}
 	}
 	for _, i := range w.table.indexes(RowKey(w.Table)) {
 		change.Key = append(change.Key, field(w.table.Columns[i]))
-		w.block(change.Key[len(change.Key)-1].Carrier == 0, errType)
+		w.block(change.Key[len(change.Key)-1].Carrier == 0, ErrType)
 	}
 	for _, item := range returned {
 		i := slices.Index(old, strings.Trim(item, "()"))
@@ -372,14 +386,12 @@ func (w *splitter) describeImage(p *Probe, row image, returned []string) (sums [
 			change.Returns, sums = append(change.Returns, 0), append(sums, item)
 			continue
 		}
-		w.block(family(w.table.Columns[i].BaseOID) == 0, errReturned)
+		w.block(family(w.table.Columns[i].BaseOID) == 0, ErrReturned)
 		change.Returns = append(change.Returns, w.table.Columns[i].Number)
 	}
-	w.block(len(p.Sets) == 0, "it changes nothing")
+	w.block(len(p.Sets) == 0, ErrChangesNothing)
 	return sums
 }
-
-const errReturned Obstacle = "it returns more than whole numbers and texts of its row"
 
 // returned returns the RETURNING list, with inputs in place of whatever does not read the row.
 func (w *splitter) returned(resolve columns) []string {
@@ -398,7 +410,7 @@ const maxColumns = 2048
 func (w *splitter) describeSums(change *Change, row image, sums []string, types []uint32) {
 	for i, sum := range sums {
 		size := slices.Index(integers, types[i])
-		if w.block(size < 0, errReturned); w.err != nil {
+		if w.block(size < 0, ErrReturned); w.err != nil {
 			return
 		}
 		f := Field{Number: (1+size)*maxColumns + i, Type: operandTypes[types[i]], Derived: true}
@@ -440,11 +452,11 @@ func (w *splitter) describeInputs(change *Change, types []uint32) {
 		case enum >= 0:
 			f = field(w.table.Columns[enum])
 		}
-		w.block(f.Type == "" || f.Carrier == 0, errType)
+		w.block(f.Type == "" || f.Carrier == 0, ErrType)
 		change.Inputs = append(change.Inputs, f)
 	}
 	for _, c := range w.read {
-		w.block(c.Category != "E" && c.Category != "A" && operandTypes[c.BaseOID] == "", errNotPlain)
+		w.block(c.Category != "E" && c.Category != "A" && operandTypes[c.BaseOID] == "", ErrNotPlain)
 	}
 }
 

@@ -100,7 +100,7 @@ func newWriter(s *Statement, t *Table, paramOIDs []uint32) *writer {
 			w.query.times = append(w.query.times, i)
 		}
 	}
-	w.block(strings.Contains(s.SQL, "cleave_"), "it has a name that begins with cleave_")
+	w.block(strings.Contains(s.SQL, "cleave_"), ErrOwnName)
 	if t != nil {
 		w.admit(t, s.Kind == Insert)
 	}
@@ -110,7 +110,7 @@ func newWriter(s *Statement, t *Table, paramOIDs []uint32) *writer {
 // admit takes a table that the statement uses. Inserts says that it only adds rows of its own to that.
 func (w *writer) admit(t *Table, inserts bool) {
 	w.block(t.Obstacle != "", t.Obstacle)
-	w.block(t.RowSecurity && !inserts, "its table has row security")
+	w.block(t.RowSecurity && !inserts, ErrRowSecurity)
 }
 
 func (w *writer) block(when bool, obstacle Obstacle) {
@@ -121,7 +121,7 @@ func (w *writer) block(when bool, obstacle Obstacle) {
 
 // note takes an error of the parser or the printer, which another try would meet again.
 func (w *writer) note(err error) {
-	w.block(err != nil, "its rehearsal cannot be written")
+	w.block(err != nil, ErrUnwritten)
 }
 
 // need returns the parameter that holds a value.
@@ -151,7 +151,7 @@ func (w *writer) print(n *pg.Node) string {
 type columns func(*pg.ColumnRef) string
 
 func (w *writer) noColumns(*pg.ColumnRef) string {
-	w.block(true, "it uses a whole row or a system column")
+	w.block(true, ErrWholeRow)
 	return "NULL"
 }
 
@@ -192,11 +192,11 @@ func (w *writer) adapt(tree proto.Message, resolve columns) {
 		case *pg.TypeCast:
 			w.checkCast(m)
 		case *pg.A_Const:
-			w.block(analyze.HasTimeWord(m.GetSval().GetSval()) && w.mayBeTime(), "it may spell a time as a word")
+			w.block(analyze.HasTimeWord(m.GetSval().GetSval()) && w.mayBeTime(), ErrTimeWord)
 		case *pg.ParamRef, *pg.A_Expr, *pg.BoolExpr, *pg.NullTest, *pg.BooleanTest, *pg.CaseExpr, *pg.CaseWhen, *pg.CoalesceExpr, *pg.MinMaxExpr,
 			*pg.A_ArrayExpr, *pg.List, *pg.String, *pg.CollateClause, *pg.SQLValueFunction, *pg.RowExpr, *pg.NamedArgExpr, *pg.Integer, nil:
 		default:
-			w.block(true, "it has a subquery or another expression that is not plain")
+			w.block(true, ErrSubquery)
 		}
 		if text == "" {
 			return nil
@@ -207,15 +207,13 @@ func (w *writer) adapt(tree proto.Message, resolve columns) {
 
 func (w *writer) checkCast(cast *pg.TypeCast) {
 	_, name := analyze.SplitName(cast.GetTypeName().GetNames())
-	w.block(strings.HasPrefix(name, "reg") || name == "oid", "it uses an OID")
+	w.block(strings.HasPrefix(name, "reg") || name == "oid", ErrOID)
 }
 
 // mayBeTime says whether the statement itself has a word such as 'now'. A default's shows in its tree: see Resolved.
 func (w *writer) mayBeTime() bool {
 	return slices.ContainsFunc(analyze.Find[*pg.A_Const](w.tree), func(c *pg.A_Const) bool { return analyze.HasTimeWord(c.GetSval().GetSval()) })
 }
-
-const errUnknownCode Obstacle = "it calls a function that may give another result elsewhere"
 
 // portable are the functions that are not immutable, and yet depend on nothing but the session's settings and the clock.
 var portable = append(strings.Fields(`to_char to_date to_number to_timestamp date_part date_trunc extract timezone make_timestamptz
@@ -251,20 +249,20 @@ func (w *writer) call(call *pg.FuncCall) string {
 			return w.draw(sequence)
 		}
 	case builtin && name == "current_setting" && constant && isCarried(strings.ToLower(argument)):
-		w.block(slices.ContainsFunc(call.GetArgs()[1:], func(n *pg.Node) bool { return n.GetAConst().GetVal() == nil }), errUnknownCode) // a null gives null
+		w.block(slices.ContainsFunc(call.GetArgs()[1:], func(n *pg.Node) bool { return n.GetAConst().GetVal() == nil }), ErrUnknownCode) // a null gives null
 		if w.repeats {
 			w.query.Rereads = append(w.query.Rereads, strings.ToLower(argument))
 		}
 		return fmt.Sprintf("coalesce(%s, %s)", w.need(Need{Kind: Setting, Name: strings.ToLower(argument)}), w.print(&pg.Node{Node: &pg.Node_FuncCall{FuncCall: call}}))
 	case builtin && slices.Contains(portable, name):
 		// Only an insert's values are evaluated once, however often they are used, and kept if it must run after all.
-		w.block(w.Kind != Insert && slices.Contains(volatile, name), errUnknownCode)
+		w.block(w.Kind != Insert && slices.Contains(volatile, name), ErrUnknownCode)
 		w.query.SortedIDs = w.query.SortedIDs || name == "uuidv7"
 		return ""
 	case len(overloads) > 0 && !slices.ContainsFunc(overloads, func(f *catalog.Function) bool { return !w.isPure(f) }):
 		return ""
 	}
-	w.block(true, errUnknownCode)
+	w.block(true, ErrUnknownCode)
 	return "NULL"
 }
 
@@ -284,9 +282,9 @@ func (w *writer) stored(expression string, resolve columns) string {
 	n := w.parse(expression)
 	for _, call := range analyze.Find[*pg.FuncCall](n) {
 		schema, name := analyze.SplitName(call.GetFuncname())
-		w.block(!slices.ContainsFunc(w.catalog.Functions(nil, schema, name), w.isPure), errUnknownCode)
+		w.block(!slices.ContainsFunc(w.catalog.Functions(nil, schema, name), w.isPure), ErrUnknownCode)
 	}
-	w.block(len(analyze.Find[*pg.SQLValueFunction](n)) > 0, errUnknownCode)
+	w.block(len(analyze.Find[*pg.SQLValueFunction](n)) > 0, ErrUnknownCode)
 	analyze.Replace(n, func(n *pg.Node) *pg.Node {
 		if n.GetColumnRef() == nil {
 			return nil
@@ -354,7 +352,7 @@ func (w *writer) listResults(alias string, write func(*pg.Node) string) (list []
 			continue
 		}
 		qualifier, _ := analyze.SplitName(value.GetColumnRef().GetFields())
-		w.block(qualifier != "" && qualifier != alias || w.tree.GetUpdateStmt().GetFromClause() != nil, "it returns more than its row")
+		w.block(qualifier != "" && qualifier != alias || w.tree.GetUpdateStmt().GetFromClause() != nil, ErrReturnsMore)
 		list = append(list, w.table.image()...)
 	}
 	return list

@@ -30,34 +30,27 @@ import (
 //
 // Its ids must follow the order of the row. So it draws them under a ticket and in its turn, and the batch finishes the branch in that order.
 
-const (
-	errReadsOn   shape.Obstacle = "its transaction goes on to read or change rows that are not its own"
-	errSameStore shape.Obstacle = "a later write in the same store cannot be deferred"
-	errRefers    shape.Obstacle = "a later insert that refers to its table cannot be deferred"
-	errBetween   shape.Obstacle = "an insert between its transaction's updates draws an id"
-)
-
 // branchOut readies a statement to run while updates stay deferred. If it cannot, it says why.
 func (d *Deferral) branchOut(r *state.Request) (shape.Obstacle, error) {
-	if r != d.running || !d.ordered() || d.holds() || r.Notifies || d.use.obstacle == errLogged || !d.learnsNothing(r) || slices.ContainsFunc(r.Writes, strategy.HasDeferrableTrigger) ||
+	if r != d.running || !d.ordered() || d.holds() || r.Notifies || d.use.obstacle == shape.ErrLogged || !d.learnsNothing(r) || slices.ContainsFunc(r.Writes, strategy.HasDeferrableTrigger) ||
 		d.Off.Has(shortcut.Branches) {
-		return errReadsOn, nil
+		return shape.ErrReadsOn, nil
 	}
 	if len(d.Tx.Savepoints()) > 0 { // its client could go on with what an error or an undone success has told it
-		return errSavepoint, nil
+		return shape.ErrSavepoint, nil
 	}
 	at, err := d.storeOf(slices.Concat(r.Reads, r.Writes, r.Sequences), true)
 	switch {
 	case at == nil || !at.Last().State.CanPrepare || d.unpreparable():
-		return errReadsOn, err
+		return shape.ErrReadsOn, err
 	case d.has(func(item *deferred) bool { return item.isUpdate() && (item.at == at || d.Tx.HasWritten(item.at)) }):
-		return errSameStore, nil
+		return shape.ErrSameStore, nil
 	case d.has(func(item *deferred) bool {
 		return item.isUpdate() && refers(r, item, func(*catalog.ForeignKey) bool { return true })
 	}):
-		return errRefers, nil // its key's lock would hold up the row's holders
+		return shape.ErrRefers, nil // its key's lock would hold up the row's holders
 	case (len(r.Sequences) > 0 || d.use.containedWrite.ContainedWrite != nil) && d.mayUpdateAfter(r):
-		return errBetween, nil // a further row may have had later ids by then
+		return shape.ErrBetween, nil // a further row may have had later ids by then
 	}
 	draws := namesOf(slices.DeleteFunc(slices.Clone(r.Sequences), func(sequence *catalog.Relation) bool { return sequence.Cached }))
 	if e := d.use.containedWrite; e.ContainedWrite != nil {
@@ -66,7 +59,7 @@ func (d *Deferral) branchOut(r *state.Request) (shape.Obstacle, error) {
 	if draws != nil {
 		d.ticket.drawing = draws
 		if ok, err := d.revealIDs(); !ok {
-			return errNoTicket, err
+			return shape.ErrNoTicket, err
 		}
 	}
 	inexact := func(key *catalog.ForeignKey) bool { return !foreignkey.Exact(key) }
@@ -146,7 +139,7 @@ func (d *Deferral) habitOf(r *state.Request) *hot.Habit {
 	if earlier, found, _ := d.hot.habits.PeekOrAdd(r.Shape, habit); found {
 		habit = earlier
 	}
-	d.study.lead(habit)
+	d.study.leadUnlessAfloat(habit)
 	return habit
 }
 
@@ -180,17 +173,13 @@ func (k *ticket) newBaton() wire.Query {
 func (d *Deferral) askToDraw(sequences []string) (wait *wire.Query, _ error) {
 	k := &d.ticket
 	d.study.drewLive(sequences)
-	k.later = d.study.sequel.ShortOf(d.study.first.Expect())
+	k.later = d.yetToDraw(nil)
 	stores, _ := d.places()
 	reply, err := d.askQueue(stores, &batch.Request{Request: queue.Request{
 		Want: queue.Draw, Ticketed: true, Sequences: sequences, Later: k.later, Baton: k.baton,
 	}})
 	if len(reply.Batons) > 0 {
-		batons := make([]string, len(reply.Batons))
-		for i, baton := range reply.Batons {
-			batons[i] = strconv.FormatInt(baton, 10)
-		}
-		wait = new(wire.Text(awaitBatons, literal.Array(batons)))
+		wait = new(awaitBatons(reply.Batons))
 	}
 	if k.turns++; err == nil && reply.Verdict != queue.Granted {
 		return wait, d.doom(errPassed)
@@ -200,7 +189,13 @@ func (d *Deferral) askToDraw(sequences []string) (wait *wire.Query, _ error) {
 
 const dropBaton = `SELECT pg_catalog.pg_advisory_unlock($1)`
 
-const awaitBatons = `SELECT pg_catalog.pg_advisory_lock_shared(b), pg_catalog.pg_advisory_unlock_shared(b) FROM pg_catalog.unnest($1::pg_catalog.int8[]) b`
+func awaitBatons(batons []int64) wire.Query {
+	keys := make([]string, len(batons))
+	for i, baton := range batons {
+		keys[i] = strconv.FormatInt(baton, 10)
+	}
+	return wire.Text(`SELECT pg_catalog.pg_advisory_lock_shared(b), pg_catalog.pg_advisory_unlock_shared(b) FROM pg_catalog.unnest($1::pg_catalog.int8[]) b`, literal.Array(keys))
+}
 
 func (k *ticket) branchIn(at *store.Store) {
 	if !slices.Contains(k.branches, at) {

@@ -69,14 +69,16 @@ func (d *Deferral) TryDefer(r *state.Request) (tag string, err error) {
 		return d.tryDraw(r)
 	}
 	a, err := d.rehearse(r)
-	if a.obstacle == errRedefined && err == nil {
+	if a.obstacle == shape.ErrRedefined && err == nil {
 		a, err = d.rehearse(r)
 	}
-	switch a.doomed = a.doomed || a.obstacle == errBadValue; {
+	switch a.doomed = a.doomed || a.obstacle == shape.ErrBadValue; {
 	case err != nil:
 		return "", err
 	case a.doomed && len(d.Tx.Savepoints()) > 0: // the client could catch the error, and go on with what it has learnt
-		a.obstacle = "it fails under a savepoint"
+		a.obstacle = shape.ErrFailsUnderSavepoint
+	case a.doomed && r.OnlyDeferred:
+		a.obstacle = shape.ErrFailsBehindInsert
 	case a.doomed:
 		return "", d.unlessOutread(d.runDoomed(r))
 	case a.tag != "":
@@ -120,7 +122,7 @@ func (d *Deferral) studyHotUse(r *state.Request) bool {
 		u.awaited = u.Returns && !d.canWait(r)
 		d.studyUpdate(u, r.Alone)
 	}
-	if u.Kind == shape.Lock || d.Off.Has(shortcut.Deferral) || d.Tx.Nesting > 0 {
+	if u.Kind == shape.Lock || d.Off.Has(shortcut.Deferral) || d.Tx.Nesting > 0 && !d.mayDeferCall(r) {
 		return false
 	}
 	// The first few of a rush began before there was one. They would hold their rows while all is still cold and slow.
@@ -176,12 +178,15 @@ func (d *Deferral) countOnRows(u *hotUse, at *store.Store) {
 // meetOn counts the transaction in on a row, and returns how many others are there.
 func (d *Deferral) meetOn(table, name string, row contention.Row) int {
 	others, arrivals := d.Contention.Enter(table, row)
+	if d.hot.heat.Taken != nil && name != table {
+		d.Contention.Name(row, table, name)
+	}
 	d.hot.heat.Meet(table, name, others, arrivals)
 	return others
 }
 
 func (st *study) inserted(u *hotUse, plan *analyze.Plan) {
-	if st.lead(u.habit); st.first == nil {
+	if st.leadUnlessAfloat(u.habit); st.first == nil {
 		return
 	}
 	st.sequel.Write(u.Table.Qualified)
@@ -260,7 +265,9 @@ func (d *Deferral) TeachHabits() {
 		for _, habit := range st.leading { // ahead of those who wait for the first of its kind
 			habit.Precedes("")
 		}
-		st.sequel.Ticketed = d.ticket.taken
+		if st.sequel.Ticketed = d.ticket.taken; d.ticket.taken && d.hot.heat.Taken != nil {
+			d.announce(keepsTicket(st.first))
+		}
 		st.first.Learn(st.sequel)
 	}
 }
@@ -270,25 +277,25 @@ func (d *Deferral) obstacle(r *state.Request) shape.Obstacle {
 	tx := &d.Tx
 	switch {
 	case !d.Stores.First().Last().State.Watched:
-		return "cleave's user is not a superuser"
+		return shape.ErrSuperuser
 	case tx.KeepsSnapshot():
-		return "its transaction is not READ COMMITTED"
+		return shape.ErrIsolation
 	case d.orphans:
-		return "its transaction may have taken a parent from the rows of a deferrable key"
+		return shape.ErrRemovedParent
 	case len(d.Pinned) > 0 || r.Unknown:
-		return "its session has temporary tables, held cursors or advisory locks"
+		return shape.ErrSession
 	case !d.keeper.HasPlainSettings() || d.mayBeReadOnly() || d.Env.Reported["client_encoding"] != "UTF8":
-		return "its transaction has modes or settings that cannot be carried"
+		return shape.ErrModes
 	case r.Time.Clock && d.use.Kind != shape.Update && d.ordered(): // an update's triggers read it in the row's order, and its own text may not
-		return errClock
+		return shape.ErrClock
 	case d.clock.NeedsStatementTime(r):
-		return "its statement_timestamp() is that of several statements"
+		return shape.ErrStatementTime
 	case clock.NestsWord(r.Plan, &r.Query):
-		return "it may spell a time as a word"
+		return shape.ErrTimeWord
 	case r.Portal.MaxRows > 0 && d.use.Returns:
-		return "its client fetches a few rows at a time"
+		return shape.ErrRowLimit
 	case len(d.items) >= maxDeferred || size(d.use.query.Params) > maxDeferredSize:
-		return "its transaction is too large"
+		return shape.ErrTooLarge
 	}
 	return ""
 }
@@ -318,9 +325,12 @@ func (d *Deferral) rehearse(r *state.Request) (answer, error) {
 	case riding && u.Kind == shape.Insert:
 		return d.tryRiding(r)
 	case riding && d.Any(), u.Kind == shape.Update && d.mayHaveLocked(u.Table):
-		return answer{obstacle: errHolds}, nil
+		return answer{obstacle: shape.ErrHolds}, nil
 	case u.Kind == shape.Read:
 		return d.rehearseRead(r)
+	}
+	if err := d.awaitEntry(); err != nil {
+		return answer{}, err
 	}
 	if !d.enterDoor() {
 		return answer{}, sqlstate.Errorf(sqlstate.Retry, "hot rows are overloaded: more transactions want them than can be committed")
@@ -344,20 +354,14 @@ func (d *Deferral) rehearse(r *state.Request) (answer, error) {
 	return d.rehearseUpdate(r, at)
 }
 
-const (
-	errSortedIDs shape.Obstacle = "it is given an id that sorts by the clock"
-	errRedefined shape.Obstacle = "its table is being changed"
-	errBadValue  shape.Obstacle = "a value does not fit its column"
-)
-
 // bindRehearsal returns one execution of a rehearsal. More supplies the needs that are not the session's.
 // Loosely says that the statement can later be given another time.
 func (d *Deferral) bindRehearsal(r *state.Request, rehearsal *shape.Query, loosely bool, more func(shape.Need) []byte) (q wire.Query, obstacle shape.Obstacle, err error) {
 	if rehearsal.SpellsTime(&d.use.query) {
-		return q, "it may spell a time as a word", nil
+		return q, shape.ErrTimeWord, nil
 	}
 	if rehearsal.SortedIDs && d.ordered() && d.ticket.drawing == nil {
-		return q, errSortedIDs, nil
+		return q, shape.ErrSortedIDs, nil
 	}
 	if err := d.clock.StartDeferredClock(r, rehearsal.ReadsTime(), loosely); err != nil {
 		return q, "", err
@@ -411,14 +415,14 @@ func (d *Deferral) sendRehearsal(at *store.Store, sc *script, q wire.Query, drew
 		return p, "", nil
 	case shape.IsOutdated(p.err):
 		sc.outdate()
-		return nil, errRedefined, nil
+		return nil, shape.ErrRedefined, nil
 	case sqlstate.Of(p.err) == sqlstate.InsufficientPrivilege:
 		sc.denied.Store(d.Env.Role, true)
 	case d.ticket.taken && sc.insertion != nil && isBadValue(p.err): // to take its hot rows first would fail all later tickets
-		return nil, errBadValue, d.Tx.Interruption()
+		return nil, shape.ErrBadValue, d.Tx.Interruption()
 	}
 	logRehearsal(q, p.err)
-	return nil, errUnrehearsed, d.Tx.Interruption()
+	return nil, shape.ErrUnrehearsed, d.Tx.Interruption()
 }
 
 func isBadValue(err error) bool {

@@ -18,8 +18,10 @@
 //	guest.go    lets one that draws none of the members' ids have its row between two batches
 //	unqueued.go queues one that names no row, and has the first ticket wait for any that has not queued
 //	riders.go   answers such a holder's inserts, and sends them with its commit
+//	own_rows.go lets it read its own rows without a barrier
 //	disturb.go  makes deferred statements fail that another has not waited for
 //	lockers.go  does so for a row that is locked and left as it was
+//	calls.go    is about the statements of stored code that a router runs
 //	pause.go    has a schema change wait for them
 //	deferred.go commits: in a batch, if no store has both deferred and other writes of the transaction
 package deferral
@@ -73,6 +75,7 @@ type postponed struct {
 	claims claims
 	reads  []batch.Read
 
+	ownRowsRead []*OwnRows
 	onlyEmptied []string // see noteEmptied
 
 	holding
@@ -112,7 +115,8 @@ type deferred struct {
 	rows  []*ownRow // of an insert
 	rides bool      // with its transaction's own commit
 
-	outdrawn bool // a later insert would have drawn ids, and will never run
+	drawsLast bool // see drawsAtCommit
+	outdrawn  bool // a later insert would have drawn ids, and will never run
 
 	request  state.Request // of an update
 	template *template
@@ -139,6 +143,8 @@ type study struct {
 	tables  []string     // that it has updated by key
 	sequel  hot.Sequel
 	// It has run an insert that the rest of its kind will defer. If it wasted a ticket, they would all fail.
+	floats           bool // see Afloat
+	afloat           []*hot.Habit
 	straggles        bool
 	awaited, unknown bool // see guesses
 }
@@ -236,6 +242,9 @@ func (d *Deferral) seenIn(at *store.Store) batch.Seen {
 // End gives back all that a transaction has had for the sake of hot rows.
 func (d *Deferral) End(committed bool) {
 	d.cutAtHole()
+	if d.endQueueing(false); committed && d.study.leading != nil {
+		d.study.leading[0].Ended(d.held != nil && !d.guest)
+	}
 	d.queue.Leave(committed)
 	d.undoClaims(0)
 	d.endUnqueued()

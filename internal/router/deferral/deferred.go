@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"cleave/internal/base/rpc"
+	"cleave/internal/base/shortcut"
 	"cleave/internal/commit/xact"
 	"cleave/internal/hot/batch"
 	"cleave/internal/hot/queue"
@@ -28,6 +29,9 @@ func (d *Deferral) ReadyDeferred() error {
 		d.spareReaders(p.Wrote)
 	}
 	if err := d.lockSequences(); err != nil {
+		return err
+	}
+	if err := d.drawLast(); err != nil {
 		return err
 	}
 	shared := func(item *deferred) bool { return d.Tx.HasWritten(item.at) }
@@ -234,6 +238,7 @@ func (d *Deferral) commitRequest() (r *batch.Request, stores []*store.Store, spe
 			work.Steps = append(work.Steps, batch.Step{Spec: item.script.spec.Ref, Row: step.Row, Inputs: step.Inputs, Columns: step.Columns, Told: told, After: len(work.Inserts)})
 		}
 	}
+	r.DrawsEarly = !d.Off.Has(shortcut.EarlyIDs)
 	d.noteFires(&r.Request)
 	d.noteEmptied(r.Does)
 	return r, stores, specs

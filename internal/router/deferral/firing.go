@@ -16,11 +16,6 @@ import (
 
 // This file is what a transaction owes to the triggers that its deferred updates are to fire in their batch.
 
-const (
-	errLogged   shape.Obstacle = "it shares a table or a sequence with a trigger of a deferred write"
-	errRecalled shape.Obstacle = "a trigger or a sequence with a CACHE draws an id that currval or lastval may ask for"
-)
-
 // firedFrom is announced as a table is, for a sequence that triggers draw from in the order of a hot row.
 func firedFrom(sequence string) string { return "\x00fired " + sequence }
 
@@ -54,7 +49,7 @@ func (item *deferred) firing() *shape.Firing {
 // firingObstacle says why a write cannot be deferred beside the pending ones, for the sake of its triggers or theirs.
 func (d *Deferral) firingObstacle(sc *script) shape.Obstacle {
 	if draws := sc.triggered().Draws; len(draws) > 0 && (d.sequences.AsksForSequences() || d.sequences.StoreMayAsk(draws)) {
-		return errRecalled
+		return shape.ErrRecalled
 	}
 	if in := sc.insertion; in != nil { // a batch draws its ids before any trigger does
 		isFired := func(sequence string) bool { return d.hot.heat.HasDeferredWrites(firedFrom(sequence)) }
@@ -62,7 +57,7 @@ func (d *Deferral) firingObstacle(sc *script) shape.Obstacle {
 			f := item.firing()
 			return f != nil && (slices.Contains(f.Logs, in.Table.Target) || slices.ContainsFunc(f.Draws, func(s string) bool { return slices.Contains(in.Spec.Sequences, s) }))
 		}) {
-			return errLogged
+			return shape.ErrLogged
 		}
 		return ""
 	}
@@ -70,7 +65,7 @@ func (d *Deferral) firingObstacle(sc *script) shape.Obstacle {
 	if d.has(func(item *deferred) bool {
 		return item.isUpdate() && item.table.Table == probe.Table.Table && (item.firing() == nil) != (probe.Spec.Firing() == nil)
 	}) {
-		return errTwice
+		return shape.ErrTwice
 	}
 	return ""
 }

@@ -19,7 +19,11 @@ func (d *Deferral) ReadyForFlip(place view.Place) {
 	}
 	follower, err := d.Stores.Get(place.Peer)
 	if err == nil && d.Pools.Reserve(place.Store, follower, d.Login) && follower.Index > 0 {
-		go d.OIDs.Get(d.Life, follower, d.Tx.SchemaStamp()) //nolint:errcheck // the first use would try again
+		go func(h *HotRows, stamp uint64) {
+			if follower.Stagger(h.Life) {
+				_, _ = h.OIDs.Get(h.Life, follower, stamp) // the first use would try again
+			}
+		}(d.hot, d.Tx.SchemaStamp())
 	}
 }
 
@@ -73,10 +77,13 @@ func (h *HotRows) foreseeFlip(group int) {
 	}
 }
 
+// mostOwn are opened by all routers together.
+const mostOwn = 96
+
 // warmOwn opens the connections that barriers and commits between two stores will need. One that finds none free waits for a login.
 func (h *HotRows) warmOwn(stores ...*store.Store) {
 	for _, at := range stores {
-		if g, n := at.Want(), h.crowd+h.pipelines; !g.Valid() || int(g.Pool.Stat().TotalConns()) < n {
+		if g, n := at.Want(), min(h.crowd+h.pipelines, max(mostOwn/at.Peers(), 1)); !g.Valid() || int(g.Pool.Stat().TotalConns()) < n {
 			go batch.GrowOwn(h.Life, at, n)
 		}
 	}

@@ -122,7 +122,11 @@ func (d *Deferral) queriesFor(p *txn.Participant, items []*deferred) ([]wire.Que
 		d.noteWrites(r.Plan)
 		d.footing.noteRun(item)
 		d.keys.WatchLateWrites(r.Plan)
-		queries = append(queries, r.Query)
+		if item.isUpdate() || item.script.insertion.Handed == nil {
+			queries = append(queries, r.Query)
+		} else if queries, err = d.withoutTriggers(queries, p, r); err != nil {
+			return nil, err
+		}
 		alike := slices.DeleteFunc(slices.Clone(items), func(other *deferred) bool { return !item.sharesCheck(other) })
 		if alike[0] == item {
 			checks = append(checks, d.undisturbed(alike))
@@ -136,7 +140,7 @@ func (d *Deferral) requestFor(item *deferred) (*state.Request, error) {
 	r := &state.Request{Statement: item.request.Statement, Query: item.request.Query, Alone: d.Tx.Alone}
 	if !item.isUpdate() {
 		r.Query = item.insertQuery()
-		found, err := d.Analyze(r.Query.SQL)
+		found, err := d.analyzeInsert(item, r.Query.SQL)
 		if err != nil {
 			return nil, answeredEarly(err)
 		}
@@ -196,10 +200,25 @@ func (d *Deferral) undisturbed(items []*deferred) wire.Query {
 		names = append(names, sequences...)
 	}
 	matches, from := batch.PlannedDigest(t, "$4")
+	if sequences = slices.Concat(sequences, d.takeDrawn(item.at.Name)); item.drawsItself(sequences) {
+		// The function has nothing to lock then, and takes longer than the statement that it follows.
+		from += ` WHERE (NOT ` + widened + ` AND ` + matches + ` AND cleave.last_disturbance() OPERATOR(pg_catalog.<=) $5) IS NOT TRUE`
+	}
 	q := wire.Text(`SELECT cleave.require_undisturbed($1, $2::pg_catalog.text::pg_catalog.regclass, $3, CASE WHEN `+widened+` THEN '' WHEN `+matches+
 		` THEN NULL ELSE $4 END, $5, $6, $7) FROM `+from,
 		d.Token(), t.Table, strconv.Itoa(t.Width), t.Digest, strconv.FormatInt(d.seenIn(item.at).Disturbance, 10))
-	return withNames(q, slices.Concat(sequences, d.takeDrawn(item.at.Name)), names)
+	return withNames(q, sequences, names)
+}
+
+// drawsItself says whether a statement takes the locks on all these sequences as it runs.
+func (item *deferred) drawsItself(sequences []string) bool {
+	var drawn []string
+	for _, row := range item.rows {
+		for _, slot := range row.hidden {
+			drawn = append(drawn, slot.Sequence.Qualified)
+		}
+	}
+	return !slices.ContainsFunc(sequences, func(name string) bool { return !slices.Contains(drawn, name) })
 }
 
 // withNames gives a call of cleave.require_undisturbed its last two parameters.

@@ -28,8 +28,6 @@ const minLockTimeout = 100 * time.Millisecond
 // approachAt is how many of a router's transactions on one row make it worth a round trip to wait without a connection.
 const approachAt = 4
 
-const errHolds shape.Obstacle = "its transaction holds a hot row"
-
 var errBacklog = sqlstate.Errorf(sqlstate.Retry, "a hot row is overloaded: more transactions want to lock it than it can serve")
 
 // holding is a transaction's standing as a holder.
@@ -40,7 +38,8 @@ type holding struct {
 	rivals int          // the most of the router's transactions that it has met on a row
 	asking func() error // waits for the rows of the statement that is running
 
-	answering stopwatch // runs during its statements
+	queueing  func(served bool) // ends its count at the router's Entrance
+	answering stopwatch         // runs during its statements
 }
 
 type stopwatch struct {
@@ -124,8 +123,7 @@ func (d *Deferral) question(t *batch.Txn, stores []*store.Store, r *batch.Reques
 	ctx, limit := d.Tx.Context(), d.Env.Timeouts.Lock
 	var moving []int
 	if (r.Want == queue.Hold || r.Want == queue.Approach) && d.held == nil {
-		d.enterSequel()
-		moving = d.Tx.MovingGroups()
+		moving = d.beginQueueing(r.Want)
 	}
 	return func() (reply batch.Reply, err error) {
 		if moving != nil {
@@ -166,9 +164,54 @@ func (d *Deferral) approach(stores []*store.Store, rows []string) error {
 	}
 	reply, err := d.askQueue(stores, &batch.Request{Request: queue.Request{Want: queue.Approach, Rows: rows}})
 	if err == nil && reply.Verdict == queue.Impatient {
-		return errBacklog
+		err = errBacklog
+	}
+	if err != nil {
+		d.endQueueing(false)
 	}
 	return err
+}
+
+// beginQueueing comes before a wait for a first hot row, and returns the groups whose flips would wait with it.
+func (d *Deferral) beginQueueing(want queue.Want) []int {
+	if d.queueing == nil {
+		d.queueing = d.hot.entrance.Queue()
+	}
+	if want == queue.Hold || d.Tx.Entered() > 0 {
+		d.enterSequel()
+	}
+	return d.Tx.MovingGroups()
+}
+
+func (d *Deferral) endQueueing(served bool) {
+	if d.queueing != nil {
+		d.queueing(served)
+		d.queueing = nil
+	}
+}
+
+// awaitEntry comes before a transaction's first write, if that may lead to a hot row.
+func (d *Deferral) awaitEntry() error {
+	t, v := d.Env.Timeouts, d.Tracker.Latest()
+	if d.inside != nil || d.Tx.Entered() > 0 || !d.use.habit.OftenHolds() || len(v.Seeded) < 2 || d.Tx.IsLate() || t.Lock > 0 || t.Statement > 0 && t.Statement < patientFrom {
+		return nil
+	}
+	d.hot.entrance.Enter(d.Tx.Context(), v.Imminent() != nil)
+	return d.Tx.Interruption()
+}
+
+// patientFrom is a statement_timeout that no such wait uses up.
+const patientFrom = 3 * time.Second
+
+// approachOutside has a transaction that has yet to enter a group wait for a hot row without doing so, since no flip need then wait for it.
+func (d *Deferral) approachOutside(u *hotUse) error {
+	if u.template == nil || u.Kind == shape.Insert || u.Kind == shape.Read || u.rows == nil || d.Tx.Entered() > 0 || !d.Tracker.Latest().AnyMoving() || !d.hasQueue(u.Table) {
+		return nil
+	}
+	if at := d.Tx.View.Place(u.Table.Group).Store; at != nil && at.Last().Valid() {
+		return d.doom(d.approach([]*store.Store{at}, u.rows))
+	}
+	return nil
 }
 
 // hold waits until the queue grants the transaction rows that it is about to lock. It returns their versions, if it has a ticket.
@@ -198,9 +241,41 @@ func (d *Deferral) holdRequest(rows []string, leaves []uint32) *batch.Request {
 	}}
 }
 
+// A guess looks at so many of a column's values, and can keep so many rows idle.
+const mostListed, mostLikely = 16, 4
+
+// likelyRows guesses at a holder's further rows. A checkout lists its products before it locks them, so those share a column with the first.
+func (d *Deferral) likelyRows(at *store.Store, rows []string) []string {
+	if d.held != nil || d.rivals == 0 {
+		return nil
+	}
+	type column struct {
+		table string
+		index int
+	}
+	lists := map[column][]string{}
+	for _, item := range slices.Concat(d.footing.stored, d.items) {
+		for _, row := range item.rows {
+			for i, c := range item.table.Columns {
+				if name, in := d.use.RowWithKey(at.Name, c.BaseOID, row.values[i]), (column{item.table.Table, i}); name != "" && len(lists[in]) < mostListed {
+					lists[in] = with(lists[in], name)
+				}
+			}
+		}
+	}
+	var likely []string
+	for _, list := range lists {
+		if slices.Contains(list, rows[0]) && len(list) > len(likely) {
+			likely = list
+		}
+	}
+	likely = slices.DeleteFunc(likely, func(row string) bool { return slices.Contains(rows, row) })
+	return likely[:min(len(likely), mostLikely)]
+}
+
 // granted takes the answer to a holdRequest.
 func (d *Deferral) granted(rows []string, reply batch.Reply, err error) error {
-	switch {
+	switch d.endQueueing(err == nil && reply.Verdict == queue.Granted); {
 	case err != nil:
 	case reply.Verdict == queue.Impatient:
 		return d.doom(errBacklog)
@@ -263,10 +338,10 @@ func (d *Deferral) reportLocked() {
 // holdSole waits until the transaction has an update's rows to itself, without locking them.
 func (d *Deferral) holdSole(item *deferred) (bool, error) {
 	reply, err := d.askQueue([]*store.Store{item.at}, &batch.Request{Request: queue.Request{Want: queue.Hold, Rows: rowsOf(item), Sole: true}})
-	if err != nil || reply.Verdict != queue.Granted {
+	if d.endQueueing(false); err != nil || reply.Verdict != queue.Granted {
 		return false, err
 	}
-	d.recordHolder(d.Attempt.Plan, item.table.Table, errScarce)
+	d.recordHolder(d.Attempt.Plan, item.table.Table, shape.ErrScarce)
 	d.held, d.sole = append(d.held, rowsOf(item)...), true
 	return true, nil
 }
@@ -306,6 +381,11 @@ func (d *Deferral) approachTurn() error {
 
 // TakeTurn comes before a statement that runs, and queues it if it locks rows of a hot table.
 func (d *Deferral) TakeTurn(r *state.Request) (err error) {
+	if d.mayHideStranger(r) {
+		if err := d.ProbeNow(); err != nil {
+			return err
+		}
+	}
 	if r.Alone && r.MayWrite {
 		d.spareReaders(namesOf(r.Writes))
 	}
@@ -325,7 +405,7 @@ func (d *Deferral) TakeTurn(r *state.Request) (err error) {
 	if u.template == nil || u.rows == nil {
 		for _, table := range slices.Concat(r.Locks, r.Writes) {
 			if !r.Blind && d.hot.heat.Hot(table.Qualified) {
-				d.recordHolder(r.Plan, table.Qualified, "it locks rows that no key names")
+				d.recordHolder(r.Plan, table.Qualified, shape.ErrLocksMany)
 			}
 		}
 	}
@@ -338,11 +418,14 @@ func (d *Deferral) TakeTurn(r *state.Request) (err error) {
 // holdNamed queues a statement for the rows that its key names.
 func (d *Deferral) holdNamed(r *state.Request) error {
 	u := &d.use
+	if err := d.approachOutside(u); err != nil {
+		return err
+	}
 	at, rows, err := d.placeInLine(u)
 	if rows == nil {
 		return err
 	}
-	d.recordHolder(r.Plan, u.Table.Qualified, cmp.Or(u.obstacle, "it locks or deletes the row"))
+	d.recordHolder(r.Plan, u.Table.Qualified, cmp.Or(u.obstacle, shape.ErrLocks))
 	if u.queued = true; d.quiet && d.holds() && !d.guest && !d.ticket.taken && d.Env.Timeouts.Lock == 0 && r.EndsPipeline() && d.enterUnqueued(u.Table) {
 		d.holdMeanwhile(at, rows)
 		return nil

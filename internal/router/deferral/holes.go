@@ -3,6 +3,7 @@ package deferral
 import (
 	"slices"
 
+	"cleave/internal/hot/shape"
 	"cleave/internal/pg/wire"
 )
 
@@ -24,7 +25,7 @@ func (d *Deferral) FillHoles() error {
 		d.standByAnswers()
 		return nil
 	}
-	err := d.TurnHolder(errReturns)
+	err := d.TurnHolder(shape.ErrReturns)
 	d.cutAtHole()
 	return err
 }

@@ -32,6 +32,7 @@ type HotRows struct {
 
 	heat            *hot.Heat
 	door            hot.Door
+	entrance        *hot.Entrance
 	pause           *hot.Pause
 	writings        writings
 	foresight       foresight
@@ -51,7 +52,7 @@ type HotRows struct {
 
 // NewHotRows returns a router's. Batches take their connections from pools.
 func NewHotRows(r *state.Shared, pools *pool.Pools, coordinators *rpc.Client) *HotRows {
-	h := &HotRows{Shared: r}
+	h := &HotRows{Shared: r, entrance: hot.NewEntrance()}
 	h.containedWrites, _ = lru.New[containedKey, *shape.ContainedWrite](maxShapes)
 	h.lanes, _ = lru.New[laneKey, *rehearsalLane](maxShapes)
 	h.habits, _ = lru.New[string, *hot.Habit](maxShapes)
@@ -61,6 +62,9 @@ func NewHotRows(r *state.Shared, pools *pool.Pools, coordinators *rpc.Client) *H
 	h.crowd, h.pipelines = max(24/routers, 3), max(15/routers, 1)
 	h.backlog.Few = h.crowd
 	h.heat, h.pause = hot.NewHeat(len(h.Cluster.Routers)), hot.NewPause()
+	if h.Stores.First().Peers() > store.FewRouters {
+		h.heat.Taken = h.Contention.Taken
+	}
 	committer, barrier := h.Transactions.ForBatches()
 	h.library = shape.NewLibrary(h.Stores, barrier, coordinators, h.Cluster.HotRows.MergeInFeeds)
 	seeded := func(v *view.View) []*store.Store {

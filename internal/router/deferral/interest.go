@@ -81,8 +81,8 @@ func (d *Deferral) outwaitInterests(item *deferred) error {
 	return err
 }
 
-// outwaitAsHolder comes before an update that must lock its row, while others of its table are deferred. It is rehearsed all the same,
-// to learn whether it could take the last of that row.
+// outwaitAsHolder comes before an update that must lock its row, while others of its table are deferred. If that row can run out, it is
+// rehearsed all the same, to learn whether it could take the last.
 func (d *Deferral) outwaitAsHolder(r *state.Request) error {
 	u := &d.use
 	if u.template == nil || u.Kind != shape.Update || d.held != nil || d.ticket.taken ||
@@ -94,7 +94,7 @@ func (d *Deferral) outwaitAsHolder(r *state.Request) error {
 		return err
 	}
 	sc, obstacle := d.scriptOfWrite(d.use.template, at)
-	if obstacle != "" {
+	if obstacle != "" || !sc.probe.RunsOut {
 		return nil
 	}
 	if item := (&deferred{at: at, table: sc.probe.Table, script: sc}); d.leavesLess(r, item, 1) {

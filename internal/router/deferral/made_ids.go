@@ -39,11 +39,11 @@ func drawsOf(p *analyze.Plan) []string {
 func (d *Deferral) readyToMakeIDs(r *state.Request, at *store.Store, in *shape.Insertion) shape.Obstacle {
 	switch sorts := in.SortedIDs && d.ordered(); {
 	case (in.Cached != nil || sorts) && d.Tx.HasWritten(at):
-		return errWritten
+		return shape.ErrWritten
 	case in.Cached != nil && d.sequences.AsksForSequences():
-		return errRecalled
+		return shape.ErrRecalled
 	case sorts && d.mayUpdateAfter(r):
-		return errBetween
+		return shape.ErrBetween
 	case sorts:
 		d.ticket.drawing = []string{sortedIn(d.use.Table)}
 	}

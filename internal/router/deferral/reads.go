@@ -9,7 +9,6 @@ import (
 	"cleave/internal/base/sleep"
 	"cleave/internal/hot"
 	"cleave/internal/hot/batch"
-	"cleave/internal/hot/shape"
 	"cleave/internal/pg/auth"
 	"cleave/internal/pg/wire"
 	"cleave/internal/sql/catalog"
@@ -19,8 +18,6 @@ import (
 
 // A query that follows a deferred update must see the writes of all who have the row before it. It may run without the row if its
 // tables are steady, and whoever locks the row then runs it again, and compares. Steadiness only spares it a failure.
-
-const errUnsteady shape.Obstacle = "it reads a table that checkouts write, or that changes often"
 
 const (
 	oftenWithin = 2 * time.Second // of the last write, another makes a table unsteady

@@ -15,8 +15,6 @@ import (
 
 // This file answers the statements that concern rows whose inserts the transaction has deferred. A query may read steady tables too.
 
-const errNotOwn shape.Obstacle = "it may read other rows than its transaction's own"
-
 // concerns says whether a table has pending rows, or could refer to one.
 func (d *Deferral) concerns(table *catalog.Relation) bool {
 	return d.has(func(item *deferred) bool {
@@ -46,16 +44,16 @@ func takesParents(p *analyze.Plan, such func(*catalog.ForeignKey) bool) bool {
 func (d *Deferral) rehearseAmendment(r *state.Request, at *store.Store, def *shape.Table, row *ownRow) (answer, error) {
 	u := &d.use
 	if def.Relation != u.Table {
-		return answer{obstacle: "its table is being changed"}, nil
+		return answer{obstacle: shape.ErrRedefined}, nil
 	}
 	if d.has(func(item *deferred) bool { return slices.Contains(item.rows, row) && d.burying(item) != nil }) { // no rollback would undo it
-		return answer{obstacle: "it changes a row from before that savepoint"}, nil
+		return answer{obstacle: shape.ErrOlderRow}, nil
 	}
 	if d.isLog(u.Table) {
-		return answer{obstacle: errNotOwn}, nil
+		return answer{obstacle: shape.ErrNotOwn}, nil
 	}
 	if def.Published {
-		return answer{obstacle: "it changes its transaction's own row, of which a feed must get both versions"}, nil
+		return answer{obstacle: shape.ErrBothVersions}, nil
 	}
 	sc, obstacle := d.script(u.template, at, "amendment", func(sc *script) (err error) {
 		sc.amendment, err = u.RehearseAmendment(def, sc.paramOIDs, d.sourceFor(u.template, at))
@@ -66,7 +64,7 @@ func (d *Deferral) rehearseAmendment(r *state.Request, at *store.Store, def *sha
 	}
 	if len(row.hidden) > 0 {
 		if ok, err := d.revealIDs(); !ok {
-			return answer{obstacle: errNoTicket}, err
+			return answer{obstacle: shape.ErrNoTicket}, err
 		}
 	}
 	q, obstacle, err := d.bindRehearsal(r, &sc.amendment.Query, false, func(need shape.Need) []byte { return row.values[need.Index] })
@@ -81,7 +79,7 @@ func (d *Deferral) rehearseAmendment(r *state.Request, at *store.Store, def *sha
 		return answer{obstacle: obstacle}, err
 	}
 	if len(result.Rows) == 0 || !shape.IsTrue(result.Rows[0][width]) {
-		return answer{obstacle: "it changes a key of its transaction's own row, misses it, or fails a check"}, nil
+		return answer{obstacle: shape.ErrOwnKey}, nil
 	}
 	d.describeRehearsed(r, sc)
 	if row.values = result.Rows[0][:width:width]; sc.amendment.Returns > 0 {
@@ -97,7 +95,7 @@ func (d *Deferral) rehearseRead(r *state.Request) (answer, error) {
 	}
 	// A table that the transaction has written may have stored rows that refer to a pending one.
 	if !d.readsOnly(r) || slices.ContainsFunc(u.reading.Tables, func(table *catalog.Relation) bool { return d.hasReallyWritten(table) || d.isLog(table) }) {
-		return answer{obstacle: errNotOwn}, nil
+		return answer{obstacle: shape.ErrNotOwn}, nil
 	}
 	var rows []*ownRow
 	var counts []int
@@ -110,15 +108,15 @@ func (d *Deferral) rehearseRead(r *state.Request) (answer, error) {
 		}
 		own, def := d.ownRows(table.Qualified)
 		if def != nil && def.Relation != table {
-			return answer{obstacle: "its table is being changed"}, nil
+			return answer{obstacle: shape.ErrRedefined}, nil
 		}
 		rows, counts = append(rows, own...), append(counts, len(own))
 	}
 	if stored != nil && (!d.ordered() || d.HasHoles() || len(d.reads) >= maxDeferred) {
-		return answer{obstacle: errNotOwn}, nil
+		return answer{obstacle: shape.ErrNotOwn}, nil
 	}
 	if slices.ContainsFunc(stored, func(table *catalog.Relation) bool { return !d.isSteady(table) }) {
-		return answer{obstacle: errUnsteady}, nil
+		return answer{obstacle: shape.ErrUnsteady}, nil
 	}
 	at := d.readerOfOwn(slices.Concat(stored, u.reading.Tables)[0])
 	sc, obstacle := d.script(u.template, at, fmt.Sprint(counts), func(sc *script) (err error) { return d.writeReading(u.template, at, sc, counts) })
@@ -127,7 +125,7 @@ func (d *Deferral) rehearseRead(r *state.Request) (answer, error) {
 	}
 	if slices.ContainsFunc(rows, func(row *ownRow) bool { return len(row.hidden) > 0 }) {
 		if ok, err := d.revealIDs(); !ok {
-			return answer{obstacle: errNoTicket}, err
+			return answer{obstacle: shape.ErrNoTicket}, err
 		}
 	}
 	var values [][]byte
@@ -142,7 +140,7 @@ func (d *Deferral) rehearseRead(r *state.Request) (answer, error) {
 	q.ResultFormats = r.Query.ResultFormats
 	result, ok := d.runReading(at, stored, q)
 	if !ok {
-		return answer{obstacle: errUnrehearsed}, d.Tx.Interruption()
+		return answer{obstacle: shape.ErrUnrehearsed}, d.Tx.Interruption()
 	}
 	d.describeRehearsed(r, sc)
 	for _, row := range result.Rows {
@@ -200,7 +198,7 @@ func (d *Deferral) writeReading(t *template, at *store.Store, sc *script, counts
 			return err
 		}
 		if counts[i] != shape.Stored && slices.ContainsFunc(defs[i].Columns, func(c *shape.Column) bool { return !c.Portable }) {
-			return shape.Obstacle("a value is of a type that cannot be carried")
+			return shape.ErrType
 		}
 	}
 	sc.reading, err = t.reading.Rehearse(defs, counts, sc.paramOIDs, d.sourceFor(t, at))

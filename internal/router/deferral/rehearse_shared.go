@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"cleave/internal/base/combine"
+	"cleave/internal/base/shortcut"
 	"cleave/internal/hot/batch"
 	"cleave/internal/hot/shape"
 	"cleave/internal/pg/sqlstate"
@@ -76,7 +77,7 @@ func (d *Deferral) runSharedJointly(at *store.Store, joint *shape.Joint, queries
 		if me.err == nil && d.keeper.NoteDefaults(me.defaults) {
 			continue
 		}
-		d.use.kept = me.err == nil && me.shows != nil && d.hot.Transactions.KeepDraws(at, me.seen.Run, me.shows, me.under)
+		d.use.kept = me.err == nil && me.shows != nil && d.hot.Transactions.KeepDraws(at, me.seen.Run, me.shows, me.under && !d.Off.Has(shortcut.Ceilings))
 		if sqlstate.Of(me.err) != sqlstate.LockNotAvailable && !wire.IsStalePlan(me.err) || !d.mayOutwait(start) {
 			return me
 		}

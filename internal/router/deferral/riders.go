@@ -83,7 +83,7 @@ func (d *Deferral) tryRiding(r *state.Request) (answer, error) {
 	f := &d.footing
 	if d.use.Returns || f.lost || f.locked == nil || slices.Contains(f.written, d.use.Table.Qualified) || slices.Contains(f.written, store.AllTables) ||
 		!r.EndsPipeline() || len(r.Sequences) > 0 && d.sequences.AsksForSequences() || d.Off.Has(shortcut.InsertsWithCommit) {
-		return answer{obstacle: errHolds}, nil
+		return answer{obstacle: shape.ErrHolds}, nil
 	}
 	at, err := d.Tx.Locate(d.use.Table, true)
 	if err != nil {
@@ -91,7 +91,7 @@ func (d *Deferral) tryRiding(r *state.Request) (answer, error) {
 	}
 	sc, obstacle := d.scriptOfWrite(d.use.template, at)
 	if obstacle != "" || sc.models.Derivation == nil || sc.insertion.Table.Published { // later updates would overtake it
-		return answer{obstacle: errHolds}, nil
+		return answer{obstacle: shape.ErrHolds}, nil
 	}
 	in := sc.insertion
 	q, obstacle, err := d.bindRehearsal(r, &in.Query, false, func(need shape.Need) []byte {
@@ -105,7 +105,7 @@ func (d *Deferral) tryRiding(r *state.Request) (answer, error) {
 	}
 	item, err := d.foretell(at, sc, q)
 	if item == nil {
-		return answer{obstacle: errHolds}, err
+		return answer{obstacle: shape.ErrHolds}, err
 	}
 	item.request.Statement = r.Statement
 	for _, slot := range in.Slots {

@@ -22,11 +22,6 @@ import (
 // A rollback drops the inserts that came after its savepoint. Under a deferred update, their answers have said that their keys are free
 // and their parents there. Those become reads.
 
-const (
-	errSavepoint shape.Obstacle = "a later statement really runs under a savepoint"
-	errUndone    shape.Obstacle = "its transaction rolls back to a savepoint, over an update or over an insert that cannot be confirmed"
-)
-
 // burying returns the open savepoints that are later than a statement.
 func (d *Deferral) burying(item *deferred) (later []state.Logged) {
 	for _, l := range d.Tx.Log {

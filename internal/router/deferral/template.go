@@ -3,8 +3,10 @@ package deferral
 import (
 	"context"
 	"errors"
+	"hash/crc32"
 	"log/slog"
 	"slices"
+	"strconv"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -34,6 +36,9 @@ type template struct {
 	declared []uint32 // the parameter types that it came with
 	habit    *hot.Habit
 	reading  *shape.Reading // of a Read
+
+	metStrangers atomic.Bool // see OwnRows
+	indexed      sync.Map    // a foreign key's OID -> bool
 
 	described *sync.Map // the text of the statement, or of a query made from it -> *lazy[*described]
 	scripts   sync.Map  // scriptKey -> *lazy[*script]
@@ -129,7 +134,7 @@ func (d *Deferral) recognize(r *state.Request) (*template, wire.Query) {
 	}
 	var t *template
 	if st := shape.Recognize(q.SQL, r.Plan, d.Tx.View.Catalog); st != nil {
-		t = &template{Statement: st, declared: slices.Clone(q.ParamOIDs), habit: &hot.Habit{}, described: d.answersFor(r, &q)}
+		t = &template{Statement: st, declared: slices.Clone(q.ParamOIDs), habit: &hot.Habit{Name: strconv.FormatUint(uint64(crc32.ChecksumIEEE([]byte(r.Shape))), 36)}, described: d.answersFor(r, &q)}
 		if earlier, found, _ := d.hot.habits.PeekOrAdd(r.Shape, t.habit); found {
 			t.habit = earlier
 		}
@@ -165,21 +170,16 @@ func (d *Deferral) script(t *template, at *store.Store, own string, write func(*
 		sc, err := found.(*lazy.Value[*script]).Get(func() (*script, error) { return d.writeScript(t, at, write) }) //nolint:forcetypeassert // the map holds nothing else
 		if err == nil {
 			if _, denied := sc.denied.Load(d.Env.Role); denied {
-				return nil, errDenied
+				return nil, shape.ErrDenied
 			}
 			return sc, sc.obstacle
 		}
 		if state.IsFaultOfValues(err) || !d.mayOutwait(start) {
 			slog.Debug("cannot prepare a rehearsal", "statement", t.SQL, "error", err) // running it finds any fault that matters
-			return nil, errUnrehearsed
+			return nil, shape.ErrUnrehearsed
 		}
 	}
 }
-
-const (
-	errDenied      shape.Obstacle = "its role may not read or lock all that it refers to"
-	errUnrehearsed shape.Obstacle = "its rehearsal has failed"
-)
 
 func (d *Deferral) writeScript(t *template, at *store.Store, write func(*script) error) (sc *script, err error) {
 	if t.Table != nil && t.Kind != shape.Draw {
@@ -192,7 +192,7 @@ func (d *Deferral) writeScript(t *template, at *store.Store, write func(*script)
 	err = write(sc)
 	if code := sqlstate.Of(err); state.IsFaultOfValues(err) && code != sqlstate.InsufficientPrivilege {
 		slog.Debug("a store refuses a rehearsal", "statement", t.SQL, "error", err)
-		err = errUnrehearsed
+		err = shape.ErrUnrehearsed
 	}
 	if errors.As(err, &sc.obstacle) {
 		return sc, nil

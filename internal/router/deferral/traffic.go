@@ -16,7 +16,7 @@ func (d *Deferral) recordHolder(statement *analyze.Plan, table string, reason sh
 	t := traffic.Taking{Table: table, Way: traffic.Holder, Reason: d.withFeed(string(reason)), Statement: statement}
 	if d.committing || d.Tx.Alone {
 		t.Way = traffic.Last
-	} else if reason != errReturns {
+	} else if reason != shape.ErrReturns {
 		t.Cause = d.Attempt.Plan
 	}
 	if d.hot.heat.Hot(table) {
@@ -36,9 +36,9 @@ func (d *Deferral) withFeed(reason string) string {
 func (d *Deferral) recordBatched(late bool) {
 	t := traffic.Taking{Way: traffic.Batched}
 	if late {
-		t.Way, t.Reason = traffic.Late, d.withFeed("its transaction has writes in other stores that are not deferred")
+		t.Way, t.Reason = traffic.Late, d.withFeed(string(shape.ErrOtherWrites))
 	} else if d.ticket.taken {
-		t.Reason = "its transaction is given ids after it, and so takes a ticket and commits in that order"
+		t.Reason = string(shape.ErrTicket)
 	}
 	for item := range d.pending {
 		if item.isUpdate() && d.hot.heat.Hot(item.table.Table) {

@@ -18,22 +18,20 @@ import (
 // are applied, so it is as if they had been sent then. A statement that really runs could rest its answer
 // on any lock that they would have taken. So they run first, unless branch.go finds that it cannot.
 
-const errClock shape.Obstacle = "it or a later statement reads the clock, whose values must follow the order of the row's updates"
-
 // MakeWay comes before a statement that runs, and runs the deferred ones unless it can tell nothing of them.
 func (d *Deferral) MakeWay(r *state.Request) error {
 	if d.studyContainedWrite(r); !d.Any() || r.Kind == analyze.Commit {
 		return nil
 	}
 	reason, err := d.needsTheRows(r), error(nil)
-	branches := reason == errReadsOn
+	branches := reason == shape.ErrReadsOn
 	if branches {
 		reason, err = d.branchOut(r)
 	}
 	switch {
 	case err != nil:
 		return err
-	case reason == errUndone && d.Tx.Failed: // nothing can run
+	case reason == shape.ErrUndone && d.Tx.Failed: // nothing can run
 		if d.hasBuried() && d.ordered() {
 			_ = d.doom(errOtherwise("It has rolled back over answers that can no longer be checked."))
 		}
@@ -43,7 +41,7 @@ func (d *Deferral) MakeWay(r *state.Request) error {
 			d.standByAnswers()
 		}
 		return nil
-	case d.use.obstacle != "" && d.use.obstacle != errNotOwn: // which is the root cause
+	case d.use.obstacle != "" && d.use.obstacle != shape.ErrNotOwn: // which is the root cause
 		reason += ": " + d.use.obstacle
 	}
 	if err := d.approachTurn(); err != nil {
@@ -59,24 +57,24 @@ func (d *Deferral) needsTheRows(r *state.Request) shape.Obstacle {
 	draws := r.LastValue || len(r.Sequences) > 0
 	switch {
 	case d.HasHoles():
-		return errReturns
+		return shape.ErrReturns
 	case r.Kind == analyze.Savepoint && !d.mayBury():
-		return "its transaction makes a savepoint after an insert that has a deferrable key to another store"
+		return shape.ErrSavepointAfterKey
 	case r.Kind == analyze.RollbackTo && !d.mayUndo(r.Name):
-		return errUndone
+		return shape.ErrUndone
 	case d.isBookkeeping(r):
 		return ""
 	case d.hasBuried():
-		return errSavepoint
+		return shape.ErrSavepoint
 	case !strategy.Transparent(r.Plan):
-		return "it is followed by a statement that the router cannot see through"
+		return shape.ErrOpaque
 	case (r.Time.Clock || r.State.Sorted) && d.ordered():
-		return errClock
+		return shape.ErrClock
 	case d.use.recalls && !d.isRiding() && !d.has(drawsUnseen): // the router answers it
 	case draws && (d.ordered() || d.isRiding()), len(r.Reads)+len(r.Locks)+len(r.Writes) > 0 && !d.overtakesRiders(r):
-		return errReadsOn
+		return shape.ErrReadsOn
 	case d.ordered() && d.readsCatalog(r):
-		return "it is followed by a query of the catalog"
+		return shape.ErrCatalog
 	}
 	return ""
 }
@@ -132,13 +130,13 @@ func (d *Deferral) runDeferredInserts(pick func(*deferred) bool) error {
 	if slices.ContainsFunc(chosen, func(item *deferred) bool {
 		return d.has(func(other *deferred) bool { return other.isUpdate() && item.sharesFeed(other) })
 	}) {
-		return d.TurnHolder(errSameStore)
+		return d.TurnHolder(shape.ErrSameStore)
 	}
 	if slices.ContainsFunc(chosen, hidesIDs) && d.ordered() {
 		if ok, err := d.revealIDs(); err != nil {
 			return err
 		} else if !ok {
-			return d.TurnHolder(errNoTicket)
+			return d.TurnHolder(shape.ErrNoTicket)
 		}
 	}
 	if first := slices.IndexFunc(d.items, func(item *deferred) bool { return !item.ran && item.isUpdate() }); first >= 0 {
@@ -225,7 +223,7 @@ func (item *deferred) sharesFeed(other *deferred) bool {
 
 // falters says whether a transaction takes its ticket's rows for a statement that is likely to fail, and is sure to change them.
 func (d *Deferral) falters() bool {
-	return d.ticket.taken && d.ordered() && len(d.Tx.Savepoints()) == 0 && slices.Contains([]shape.Obstacle{errNoParent, errDenied, errUnrehearsed}, d.use.obstacle) &&
+	return d.ticket.taken && d.ordered() && len(d.Tx.Savepoints()) == 0 && slices.Contains([]shape.Obstacle{shape.ErrNoParent, shape.ErrDenied, shape.ErrUnrehearsed}, d.use.obstacle) &&
 		!d.has(func(item *deferred) bool { return item.hole || item.misses() })
 }
 

@@ -18,7 +18,7 @@ func (d *Deferral) scriptForBatch(r *state.Request, at *store.Store, of func(*te
 	}
 	for _, table := range r.Writes {
 		if granted, _ := d.Versions.Claim(d.Tx.Context(), at, table, versions.Batched); !granted {
-			return nil, "a client may have read its table's xmin, which is not under row_versions"
+			return nil, shape.ErrXmin
 		}
 	}
 	return sc, ""

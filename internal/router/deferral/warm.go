@@ -1,11 +1,16 @@
 package deferral
 
 import (
+	"context"
+	"time"
+
 	"cleave/internal/hot"
 	"cleave/internal/hot/batch"
 	"cleave/internal/hot/shape"
 	"cleave/internal/pg/wire"
+	"cleave/internal/router/clock"
 	"cleave/internal/sql/catalog"
+	"cleave/internal/store"
 	"cleave/internal/store/pool"
 )
 
@@ -37,15 +42,26 @@ func (d *Deferral) Seated(sessions int) {
 			if tables == nil {
 				return
 			}
+			h.shareClock(at)
 			h.queue.Expect(at, origin, names)
 			go h.Pools.WarmUntilWanted(h.Life, at, login, settings, h.pipelines+h.crowd, func(conn *pool.Conn) {
 				_, _ = conn.Exec(h.Life, wire.Text(beginRehearsals, v.Epochs), batch.OpenTables(names))
+				_, _ = h.describeOn(conn, v, "SELECT 1", nil)
 			})
 			batch.WarmOwn(at, 2, 0)
 			for _, rel := range tables {
 				_, _ = h.definition(rel, at) // its use would try again
 			}
 		}()
+	}
+}
+
+// shareClock gives now() the body that deferred statements need. That drops all the store's plans, which costs least before any is made.
+func (h *HotRows) shareClock(at *store.Store) {
+	ctx, cancel := context.WithTimeout(h.Life, time.Second)
+	defer cancel()
+	if db, err := at.Pool(ctx); err == nil {
+		_, _ = db.Exec(ctx, clock.ShareSQL) // its first use would try again
 	}
 }
 

@@ -44,6 +44,7 @@ func (d *Deferral) foreseeScript(sc *script) {
 }
 
 func (w *scriptWarmer) learn(sc *script, statement wire.Query) {
+	w.at.Stagger(w.Life)
 	if err := w.scriptWrite(sc, w.template, w.at, w.source(w.next, w.template, w.at, w.describe)); err != nil {
 		slog.Debug("cannot write a rehearsal ahead of a flip", "statement", w.SQL, "error", err) // its use will try again
 		return
