@@ -63,19 +63,20 @@ func TestPlainStatementsEnterFewFunctions(t *testing.T) {
 var ofHotRows = regexp.MustCompile(`^(hot|router/deferral)/`)
 
 // blockCounts starts the router with a program that counts, and returns how often each block of it has run by the end of some statements.
-// What the router does at its start, and by the clock, is in that too. So a run that is to be subtracted must take as long.
+// What the router does at its start, and by the clock, is in that too. So a run that is to be subtracted must take as long,
+// and be at work all that time, since an idle router's timers stop.
 func blockCounts(t *testing.T, c *clustertest.Cluster, binary, sql string, runs int, atLeast time.Duration) (_ map[string]int, took time.Duration) {
 	usual, dir := c.Dev.Launch, t.TempDir()
 	defer func() { c.Dev.Launch = usual }()
 	c.Dev.Binary, c.Dev.Environ = binary, append(slices.Clip(usual.Environ), "GOCOVERDIR="+dir, shortcut.Env+"=")
 	c.Heal()
 	conn, began := c.Connect(0), time.Now()
-	for range runs {
+	for i := range runs {
+		time.Sleep(time.Until(began.Add(atLeast * time.Duration(i+1) / time.Duration(runs))))
 		tag, err := conn.Exec(t.Context(), sql, 1)
 		require.NoError(t, err)
 		require.EqualValues(t, 1, tag.RowsAffected())
 	}
-	time.Sleep(atLeast - time.Since(began))
 	took = time.Since(began)
 	require.NoError(t, conn.Close(t.Context()))
 	c.Stop("router-1")

@@ -35,7 +35,7 @@ func TestTheSmallestCrowdOfLoneUpdatesMakesATableHot(t *testing.T) {
 		crowd.Go(func() error { _, err := conn.Exec(ctx, sell, mode, 1); return err })
 		require.Eventually(t, func() bool { // the last may be waiting in a batch
 			var waiting int
-			return watcher.QueryRow(ctx, `SELECT count(*) FROM pg_stat_activity WHERE wait_event_type = 'Lock'`).Scan(&waiting) == nil &&
+			return watcher.QueryRow(ctx, `SELECT count(*) FROM pg_stat_activity WHERE wait_event_type = 'Lock' AND query ~ 'stock'`).Scan(&waiting) == nil &&
 				(waiting > i || c.Metric("router-1", "cleave_hot_waiting") > 0)
 		}, clustertest.Timeout, 10*time.Millisecond)
 	}

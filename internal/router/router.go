@@ -33,7 +33,7 @@
 //   - A new flag of analyze.Plan needs a trait in traits.go. A statement with that trait takes no shortcut until
 //     strategy/allow.go lists it.
 //   - A plan or a session that uses a new field has the general program, until strategy/plain.go or state/plain.go lists that.
-//   - A new rewrite or refusal goes in steps in front/plan.go.
+//   - A new rewrite or refusal goes in steps in front/plan.go. A refusal names its kind in internal/pg/unsupported.
 //   - front/testdata/plans records the plans, and testdata/traffic what the stores are sent. go test -rewrite renews both.
 package router
 
@@ -93,7 +93,12 @@ func Run(ctx, hurry context.Context, c *config.Cluster, name string, process *se
 	r.hot.Share(r.coordinators)
 	if len(c.Routers) > fewRouters {
 		r.Stores().ExtendThrough(r.coordinators.Call)
-		r.shared.Transactions.Cutter().Share(r.coordinators)
+	}
+	if len(c.Routers) > 1 {
+		r.shared.Transactions.Cutter().Share(r.coordinators, len(c.Routers) > fewRouters)
+	}
+	if len(c.Routers) > store.FewRouters {
+		r.shared.Transactions.ShareDraws(r.coordinators)
 	}
 	go failed.Run(life)
 	process.Handle("GET "+serve.HotRowsPage, http.HandlerFunc(r.hot.ShowHotRows))
@@ -128,8 +133,11 @@ func New(c *config.Cluster, name string) (*Router, error) {
 // Stores are those that the router follows, until it is closed.
 func (r *Router) Stores() *store.Set { return r.shared.Stores }
 
-// ServeHotRows has a coordinator's server keep the routers' queue.
-func (r *Router) ServeHotRows(server *rpc.Server) { r.hot.ServeQueue(server) }
+// ServeHotRows has a coordinator's server keep the routers' queue, and their draws.
+func (r *Router) ServeHotRows(server *rpc.Server) {
+	r.hot.ServeQueue(server)
+	r.shared.Transactions.ServeDraws(server)
+}
 
 // ServeCuts has it take cuts for them.
 func (r *Router) ServeCuts(server *rpc.Server) { r.shared.Transactions.Cutter().Serve(server) }

@@ -107,3 +107,27 @@ func TestSharedTalliesThatKeepFailing(t *testing.T) {
 		return t.Failed() || p.cluster.Metric("router-1", `cleave_join_shared_total{answered="false"}`) > 2*(readers-1)
 	}, clustertest.Timeout, poll)
 }
+
+// A regrouping spoils every tally until the router has its catalog. A statement waits for that only a while, and then takes a cut.
+func TestTallyBesideACatalogThatDoesNotLoad(t *testing.T) {
+	p := newPair(t, books)
+	p.move("credits", "credits", "east")
+	reader := p.cluster.Connect(0)
+	read := func(account int) string {
+		var debits, credits []int
+		if err := reader.QueryRow(t.Context(), balances, account).Scan(&debits, &credits); err != nil {
+			return err.Error()
+		}
+		return fmt.Sprint(debits, credits)
+	}
+	require.Eventually(t, func() bool { return read(0) != read(100) && p.cluster.Metric("router-1", tallies) > 0 }, patience, poll)
+
+	first := p.cluster.StoreDSN(p.cluster.Dev.Config.Stores[0].Name)
+	blocker, regrouper := pgtest.Connect(t, first), pgtest.Connect(t, first)
+	require.NoError(t, blocker.PgConn().Exec(t.Context(), `BEGIN; LOCK cleave.catalog_copy`).Close())
+	require.NoError(t, regrouper.PgConn().Exec(t.Context(), `UPDATE cleave.catalog SET version = version + 1, regroupings = regroupings + 1; SELECT cleave.touch()`).Close())
+	require.Eventually(t, func() (loading bool) { // in both routers and a coordinator
+		return assert.NoError(t, regrouper.QueryRow(t.Context(), `SELECT count(*) > 2 FROM pg_locks WHERE relation = 'cleave.catalog_copy'::regclass AND NOT granted`).Scan(&loading)) && loading
+	}, clustertest.Timeout, poll)
+	assert.Equal(t, "[1] [1]", read(100))
+}

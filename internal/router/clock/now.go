@@ -12,6 +12,7 @@ import (
 	"github.com/jackc/pgx/v5/pgtype"
 
 	"cleave/internal/pg/sqlstate"
+	"cleave/internal/pg/unsupported"
 	"cleave/internal/pg/wire"
 	"cleave/internal/router/state"
 	"cleave/internal/router/txn"
@@ -493,7 +494,7 @@ func (c *Clock) ReadIn(at *store.Store) error {
 	}
 	p := c.Tx.Participant(at)
 	if c.read && c.from != p && c.own {
-		e := sqlstate.Errorf(sqlstate.Unsupported, "the transaction would see one now() in store %s and another in store %s", c.from.Store.Name, at.Name)
+		e := unsupported.TwoTimes.Errorf("the transaction would see one now() in store %s and another in store %s", c.from.Store.Name, at.Name)
 		e.Hint = "Some code reads its own store's time, by CURRENT_TIMESTAMP or its like. Write now() there."
 		return e
 	}

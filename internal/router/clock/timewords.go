@@ -7,7 +7,7 @@ import (
 	"github.com/jackc/pgx/v5/pgtype"
 	pg "github.com/pganalyze/pg_query_go/v6"
 
-	"cleave/internal/pg/sqlstate"
+	"cleave/internal/pg/unsupported"
 	"cleave/internal/pg/wire"
 	"cleave/internal/router/state"
 	"cleave/internal/router/txn"
@@ -113,7 +113,7 @@ func (c *Clock) timesAmong(r *state.Request, tree *pg.Node, params []int) (const
 	if r.Kind == analyze.DDL || r.Kind == analyze.CopyIn || r.Kind == analyze.CopyOut { // which take no parameters
 		constants, unsure := txtime.WordsByDeclaration(tree)
 		if unsure != "" && len(c.Tx.View.Seeded) > 1 {
-			e := sqlstate.Errorf(sqlstate.Unsupported, "'%s' may be a time here, of which each store has its own", unsure)
+			e := unsupported.TimeInDDL.Errorf("'%s' may be a time here, of which each store has its own", unsure)
 			e.Hint = "Cast it to its type."
 			return nil, nil, false, e
 		}

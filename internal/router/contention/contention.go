@@ -7,6 +7,7 @@ package contention
 import (
 	"encoding/binary"
 	"hash/maphash"
+	"slices"
 	"strconv"
 	"sync"
 
@@ -59,6 +60,28 @@ type Counts struct {
 	mu       sync.Mutex
 	rows     map[Row]int
 	arrivals map[string]int64 // by table
+	names    map[Row][2]string
+}
+
+// Name gives a row that has been entered its table's name and its own, for Taken.
+func (c *Counts) Name(row Row, table, name string) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.names[row] = [2]string{table, name}
+}
+
+// Taken has, by table, a row's name for each transaction that is on it. It is nil if there are over so many rows.
+func (c *Counts) Taken(most int) (rows map[string][][]byte) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if len(c.names) == 0 || len(c.names) > most {
+		return nil
+	}
+	rows = map[string][][]byte{}
+	for row, name := range c.names {
+		rows[name[0]] = append(rows[name[0]], slices.Repeat([][]byte{[]byte(name[1])}, min(c.rows[row], most))...)
+	}
+	return rows
 }
 
 // Enter counts a transaction in on a row until Leave. It returns how many others are there, and how many have ever come to the table's rows.
@@ -66,7 +89,7 @@ func (c *Counts) Enter(table string, row Row) (others int, arrivals int64) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	if c.rows == nil {
-		c.rows, c.arrivals = map[Row]int{}, map[string]int64{}
+		c.rows, c.arrivals, c.names = map[Row]int{}, map[string]int64{}, map[Row][2]string{}
 	}
 	others = c.rows[row]
 	c.rows[row]++
@@ -81,6 +104,7 @@ func (c *Counts) Leave(rows ...Row) {
 	for _, row := range rows {
 		if c.rows[row]--; c.rows[row] == 0 {
 			delete(c.rows, row)
+			delete(c.names, row)
 		}
 	}
 }

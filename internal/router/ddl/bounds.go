@@ -6,7 +6,7 @@ import (
 	pg "github.com/pganalyze/pg_query_go/v6"
 	"google.golang.org/protobuf/proto"
 
-	"cleave/internal/pg/sqlstate"
+	"cleave/internal/pg/unsupported"
 	"cleave/internal/pg/wire"
 	"cleave/internal/router/state"
 	"cleave/internal/router/txn"
@@ -38,7 +38,7 @@ func (d *Runner) withBoundOf(p *txn.Participant, r *state.Request) (string, erro
 	case value == nil && tree.GetCreateStmt().GetIfNotExists(): // the name was taken
 		return "", nil
 	case value == nil:
-		e := sqlstate.Errorf(sqlstate.Unsupported, "the other stores cannot be given the value of a partition's bound")
+		e := unsupported.Bound.Errorf("the other stores cannot be given the value of a partition's bound")
 		e.Hint = "Write it as a constant, or make the partition in a statement of its own."
 		return "", e
 	}

@@ -9,6 +9,7 @@ import (
 	pg "github.com/pganalyze/pg_query_go/v6"
 
 	"cleave/internal/pg/sqlstate"
+	"cleave/internal/pg/unsupported"
 	"cleave/internal/pg/wire"
 	"cleave/internal/router/state"
 	"cleave/internal/sql/analyze"
@@ -66,7 +67,7 @@ func (d *Runner) ofOtherDatabases(tree *pg.Node) bool {
 func (d *Runner) forDatabaseOf(at *store.Store, r *state.Request, q wire.Query) (wire.Query, error) {
 	foreign := func(name *string) bool { return *name != at.Database() || *name != d.Stores.First().Database() }
 	if slices.ContainsFunc(r.Hidden, func(tree *pg.Node) bool { return slices.ContainsFunc(databaseNames(tree), foreign) }) {
-		e := sqlstate.Errorf(sqlstate.Unsupported, "a function's DDL names a database that store %s does not have by that name", at.Name)
+		e := unsupported.FailsElsewhere.Errorf("a function's DDL names a database that store %s does not have by that name", at.Name)
 		e.Hint = "Send it as a statement of its own."
 		return q, e
 	}

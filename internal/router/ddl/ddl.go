@@ -10,6 +10,7 @@ import (
 	"cleave/internal/commit/xact"
 	"cleave/internal/cross/foreignkey"
 	"cleave/internal/pg/sqlstate"
+	"cleave/internal/pg/unsupported"
 	"cleave/internal/pg/wire"
 	"cleave/internal/router/clock"
 	"cleave/internal/router/keys"
@@ -90,7 +91,7 @@ func (d *Runner) ChangeSchema(r *state.Request) (string, error) {
 	}
 	tree, _ := r.Tree() // it has been parsed before
 	if tree.GetCreatePublicationStmt().GetForAllTables() && d.unwatched() {
-		e := sqlstate.Errorf(sqlstate.Unsupported, "a publication FOR ALL TABLES would publish cleave's own tables, and stop its subscribers")
+		e := unsupported.Publication.Errorf("a publication FOR ALL TABLES would publish cleave's own tables, and stop its subscribers")
 		e.Hint = "Use FOR TABLES IN SCHEMA with your own schemas, or a list of tables."
 		return "", e
 	}
@@ -146,7 +147,7 @@ func (d *Runner) changeTemporary(r *state.Request) (string, error) {
 		return "", err
 	}
 	if !r.Temp && len(r.Writes) > 0 && len(d.Tx.View.Seeded) > 1 && tree.GetViewStmt() == nil {
-		return "", sqlstate.Errorf(sqlstate.Unsupported, "one DDL statement cannot name both a temporary relation and %s", r.Writes[0])
+		return "", unsupported.Temporary.Errorf("one DDL statement cannot name both a temporary relation and %s", r.Writes[0])
 	}
 	if fromNew, byCall := d.fillsColumn(r); fromNew || byCall {
 		if err := d.sequences.ReadBackDraws(); err != nil {

@@ -6,7 +6,7 @@ import (
 	pg "github.com/pganalyze/pg_query_go/v6"
 
 	"cleave/internal/move/replicate"
-	"cleave/internal/pg/sqlstate"
+	"cleave/internal/pg/unsupported"
 	"cleave/internal/pg/wire"
 	"cleave/internal/router/state"
 	"cleave/internal/router/txn"
@@ -103,10 +103,10 @@ func (d *Runner) RefuseCommittedRoles(r *state.Request) error {
 	return nil
 }
 
-var errExplainCreates = sqlstate.Errorf(sqlstate.Unsupported, "EXPLAIN cannot create a relation once the database is split; explain its query")
+var errExplainCreates = unsupported.CreateAs.Errorf("EXPLAIN cannot create a relation once the database is split; explain its query")
 
 func errHiddenRoles() error {
-	e := sqlstate.Errorf(sqlstate.Unsupported, "a change to roles would reach one store only")
+	e := unsupported.Role.Errorf("a change to roles would reach one store only")
 	e.Hint = "Make it a statement of its own, or a DO block that has no dynamic SQL and uses no rows of any table."
 	return e
 }

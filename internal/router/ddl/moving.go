@@ -13,6 +13,7 @@ import (
 	"cleave/internal/move/cutover"
 	"cleave/internal/move/replicate"
 	"cleave/internal/pg/sqlstate"
+	"cleave/internal/pg/unsupported"
 	"cleave/internal/pg/wire"
 	"cleave/internal/router/state"
 	"cleave/internal/router/txn"
@@ -173,7 +174,7 @@ func (d *Runner) blameFollower(r *state.Request, at *store.Store, err error) err
 				return err
 			}
 		}
-		e := sqlstate.Errorf(sqlstate.Unsupported, "the copy of %s in store %s is not ready for this change", rel.Root, at.Name)
+		e := unsupported.Lagging.Errorf("the copy of %s in store %s is not ready for this change", rel.Root, at.Name)
 		e.Detail = fmt.Sprintf("It still has rows that the owner has changed: %s.", failure.Message)
 		e.Hint = "Commit changes to the rows first, in a transaction of their own. Then try again when cleave status shows the copy caught up."
 		return e
@@ -201,7 +202,7 @@ func (d *Runner) broadcastAlone(p *txn.Participant, r *state.Request) (string, e
 func (d *Runner) refuseOwnIDs(r *state.Request) error {
 	for _, rel := range r.Writes {
 		if place := d.Tx.View.Place(rel.Root.Group); r.State.FillsWithID && (place.Store != d.Stores.First() || place.Peer != "") {
-			e := sqlstate.Errorf(sqlstate.Unsupported, "the rows of %s would get their own store's transaction id or position in the log, and clients know only the first store's", rel)
+			e := unsupported.StoreNumber.Errorf("the rows of %s would get their own store's transaction id or position in the log, and clients know only the first store's", rel)
 			e.Hint = "Add the column, set its default, and fill it with UPDATE."
 			return e
 		}

@@ -8,7 +8,7 @@ import (
 	pg "github.com/pganalyze/pg_query_go/v6"
 
 	"cleave/internal/cross/foreignkey"
-	"cleave/internal/pg/sqlstate"
+	"cleave/internal/pg/unsupported"
 	"cleave/internal/pg/wire"
 	"cleave/internal/router/state"
 	"cleave/internal/sql/analyze"
@@ -19,7 +19,7 @@ import (
 // relation empty, and then its owner fills it.
 func (d *Runner) createFromQuery(stores []*store.Store, r *state.Request) (string, error) {
 	if d.UsesTemporary(r.Plan) {
-		e := sqlstate.Errorf(sqlstate.Unsupported, "a permanent relation cannot be made from a temporary one once the database is split")
+		e := unsupported.CreateAs.Errorf("a permanent relation cannot be made from a temporary one once the database is split")
 		e.Hint = "Create it empty, and then insert the rows."
 		return "", e
 	}
@@ -37,7 +37,7 @@ func (d *Runner) createFromQuery(stores []*store.Store, r *state.Request) (strin
 		if len(r.Reads)+len(r.Writes)+len(r.Sequences) == 0 && !r.Opaque {
 			return d.broadcast(stores, r, foreignkey.NoSchemaChange(d.Token()))
 		} else if slices.ContainsFunc(analyze.Find[*pg.RangeVar](create.Query), listsRelations) {
-			e := sqlstate.Errorf(sqlstate.Unsupported, "once the database is split, a relation cannot be made from both tables and the catalog of them")
+			e := unsupported.CreateAs.Errorf("once the database is split, a relation cannot be made from both tables and the catalog of them")
 			e.Hint = "Make a table of the catalog's rows first."
 			return "", e
 		}
@@ -80,7 +80,7 @@ func (d *Runner) checkNewName(rel *pg.RangeVar) (exists bool, err error) {
 	}
 	exists, visible := string(results[0].Rows[0][0]) == "t", string(results[0].Rows[0][1]) == "t"
 	if visible && !exists && d.couldHide(rel) {
-		e := sqlstate.Errorf(sqlstate.Unsupported, "a relation made from a query cannot take the name %q from another on the search_path", rel.Relname)
+		e := unsupported.CreateAs.Errorf("a relation made from a query cannot take the name %q from another on the search_path", rel.Relname)
 		e.Hint = "Create it empty, and then insert the rows."
 		return false, e
 	}
@@ -125,7 +125,7 @@ func (d *Runner) requireInsert(rel *pg.RangeVar) error {
 	if err != nil || state.IsTrue(results[0].Rows[0][0]) {
 		return err
 	}
-	e := sqlstate.Errorf(sqlstate.Unsupported, "once the database is split, a table made from a query needs INSERT, which its owner's default privileges deny")
+	e := unsupported.CreateAs.Errorf("once the database is split, a table made from a query needs INSERT, which its owner's default privileges deny")
 	e.Hint = "Create it empty, grant INSERT, insert the rows, and revoke that."
 	return e
 }

@@ -8,7 +8,7 @@ import (
 
 	"github.com/jackc/pgx/v5/pgconn"
 
-	"cleave/internal/pg/sqlstate"
+	"cleave/internal/pg/unsupported"
 	"cleave/internal/pg/wire"
 	"cleave/internal/router/state"
 	"cleave/internal/sql/analyze"
@@ -63,7 +63,7 @@ func (h hiddenDDL) circumstances() (c circumstances) {
 func (h hiddenDDL) statement(analyzer *analyze.Cache) (*state.Request, error) {
 	texts := h.statements()
 	if texts == nil {
-		return nil, h.refuse("only PL/pgSQL tells its text")
+		return nil, h.refuse(unsupported.UnknownText, "only PL/pgSQL tells its text")
 	}
 	var turns []*state.Request
 	for _, text := range texts {
@@ -75,15 +75,15 @@ func (h hiddenDDL) statement(analyzer *analyze.Cache) (*state.Request, error) {
 		tree, _ := r.Tree() // it has been parsed before
 		switch {
 		case r.Kind == analyze.Set || r.Temp:
-			return nil, h.refuse("it is in one string with a setting or a temporary object")
+			return nil, h.refuse(unsupported.UnknownText, "it is in one string with a setting or a temporary object")
 		case r.Kind == analyze.DDL && !firesEventTriggers(tree):
-			return nil, h.refuse("it is in one string with DDL on a role, a database or an event trigger")
+			return nil, h.refuse(unsupported.UnknownText, "it is in one string with DDL on a role, a database or an event trigger")
 		case r.Kind == analyze.DDL:
 			turns = append(turns, r)
 		}
 	}
 	if len(turns) == 0 {
-		return nil, h.refuse("it matches no statement of its string")
+		return nil, h.refuse(unsupported.UnknownText, "it matches no statement of its string")
 	}
 	return turns[uint(h.circumstances().Turn)%uint(len(turns))], nil
 }
@@ -98,8 +98,8 @@ func (h hiddenDDL) path() []string {
 	return path
 }
 
-func (h hiddenDDL) refuse(why string) *pgconn.PgError {
-	e := sqlstate.Errorf(sqlstate.Unsupported, "a function's %s of %s cannot be repeated in the other stores: %s", h.command, h.object, why)
+func (h hiddenDDL) refuse(kind unsupported.Kind, why string) *pgconn.PgError {
+	e := kind.Errorf("a function's %s of %s cannot be repeated in the other stores: %s", h.command, h.object, why)
 	e.Hint = "Send it as a statement of its own."
 	return e
 }

@@ -7,6 +7,7 @@ import (
 
 	"cleave/internal/pg/literal"
 	"cleave/internal/pg/sqlstate"
+	"cleave/internal/pg/unsupported"
 	"cleave/internal/pg/wire"
 	"cleave/internal/router/state"
 	"cleave/internal/router/txn"
@@ -53,7 +54,7 @@ func (d *Runner) RefreshAcross(r *state.Request) (string, error) {
 		return refreshed, err
 	}
 	if r.SessionState || r.Temp || r.HiddenListen {
-		return "", sqlstate.Errorf(sqlstate.Unsupported, "materialized view %s reads another store, and its query may change the session", view)
+		return "", unsupported.Refresh.Errorf("materialized view %s reads another store, and its query may change the session", view)
 	}
 	return refreshed, d.refill(p, view.Qualified, refresh.Concurrent)
 }

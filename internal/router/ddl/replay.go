@@ -9,6 +9,7 @@ import (
 
 	"cleave/internal/cross/foreignkey"
 	"cleave/internal/pg/sqlstate"
+	"cleave/internal/pg/unsupported"
 	"cleave/internal/pg/wire"
 	"cleave/internal/router/state"
 	"cleave/internal/router/txn"
@@ -91,7 +92,7 @@ func (d *Runner) followNested(p *txn.Participant, r *state.Request, keys *foreig
 	}
 	own, err := d.takeHidden(p)
 	if err == nil && !slices.EqualFunc(own, *nested, func(a, b hiddenDDL) bool { return a.command == b.command && a.object == b.object }) {
-		e := sqlstate.Errorf(sqlstate.Unsupported, "the statement ran other DDL in store %s than in the first", p.Store.Name)
+		e := unsupported.FailsElsewhere.Errorf("the statement ran other DDL in store %s than in the first", p.Store.Name)
 		e.Hint = "Send its DDL as statements of their own."
 		return e
 	}
@@ -156,7 +157,7 @@ func (d *Runner) replayStatement(from *store.Store, to *txn.Participant, h hidde
 		err = d.compareFills([]*store.Store{from, to.Store}, d.filledColumns(r))
 	}
 	if e, ok := errors.AsType[*pgconn.PgError](err); ok && (sqlstate.IsRefusal(err) || e.Code == sqlstate.StaleEpoch) {
-		return h.refuse("store " + to.Store.Name + " says: " + e.Message) // and the function might have caught that
+		return h.refuse(unsupported.FailsElsewhere, "store "+to.Store.Name+" says: "+e.Message) // and the function might have caught that
 	}
 	return err
 }
@@ -170,9 +171,9 @@ func (d *Runner) replayable(from *store.Store, h hiddenDDL, keys *foreignkey.Sch
 	elsewhere := func(rel *catalog.Relation) bool { return d.Tx.View.Place(rel.Root.Group).Store != from }
 	switch {
 	case r.Inner != 0 && from.Index != 0:
-		return nil, h.refuse("the new relation's rows belong in the first store")
+		return nil, h.refuse(unsupported.OneStoreDDL, "the new relation's rows belong in the first store")
 	case r.Time.InText && r.Inner == 0 && slices.ContainsFunc(r.Writes, elsewhere):
-		return nil, h.refuse("it reads the time")
+		return nil, h.refuse(unsupported.OneStoreDDL, "it reads the time")
 	}
 	tree, err := r.Tree()
 	if err != nil {
@@ -195,7 +196,7 @@ func (d *Runner) replayable(from *store.Store, h hiddenDDL, keys *foreignkey.Sch
 		return nil, err
 	}
 	if !own.LeavesAsItIs(r.SQL) {
-		return nil, h.refuse("it makes or changes a foreign key between stores")
+		return nil, h.refuse(unsupported.FailsElsewhere, "it makes or changes a foreign key between stores")
 	}
 	keys.Include(own)
 	return r, nil

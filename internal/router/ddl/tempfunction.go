@@ -6,7 +6,7 @@ import (
 
 	pg "github.com/pganalyze/pg_query_go/v6"
 
-	"cleave/internal/pg/sqlstate"
+	"cleave/internal/pg/unsupported"
 	"cleave/internal/pg/wire"
 	"cleave/internal/router/state"
 	"cleave/internal/sql/analyze"
@@ -34,7 +34,7 @@ func (d *Runner) planTempCalls(r *state.Request) error {
 	}
 	for _, f := range named {
 		if f.Store != homes[0] && f.Store.Index != 0 {
-			e := sqlstate.Errorf(sqlstate.Unsupported, "function pg_temp.%s is in store %s, and the statement must run in store %s", f.Name, f.Store.Name, homes[0].Name)
+			e := unsupported.TemporaryElsewhere.Errorf("function pg_temp.%s is in store %s, and the statement must run in store %s", f.Name, f.Store.Name, homes[0].Name)
 			e.Hint = "If its table has moved, drop the function and create it again. Otherwise make it permanent."
 			return e
 		}

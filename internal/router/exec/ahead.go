@@ -3,13 +3,10 @@ package exec
 import (
 	"time"
 
-	"cleave/internal/base/timing"
-	"cleave/internal/commit/xact"
 	"cleave/internal/pg/sqlstate"
 	"cleave/internal/pg/wire"
 	"cleave/internal/router/state"
 	"cleave/internal/router/txn"
-	"cleave/internal/router/versions"
 	"cleave/internal/sql/analyze"
 )
 
@@ -22,6 +19,7 @@ import (
 // So if it finds its row and succeeds, the barrier would have changed nothing.
 //
 // A savepoint gives rows another xmin than their transaction's id. So an update that is the first in its store has none, and begins there again instead.
+// Any other write runs ahead only for a hot row's holder, since its table then refuses to show xmin.
 
 var (
 	beforeAhead = wire.Query{SQL: "SAVEPOINT cleave_ahead"}
@@ -29,24 +27,22 @@ var (
 	undoAhead   = wire.Query{SQL: "ROLLBACK TO cleave_ahead"}
 )
 
-// stuckAhead is when an update begins a barrier after all. Its row may be held by a participant that only a barrier's help will finish soon.
+// stuckAhead is when a statement begins a barrier after all.
 const stuckAhead = 50 * time.Millisecond
 
 var errRanAhead = sqlstate.Errorf(sqlstate.Retry, "an update may have missed a concurrent commit; run it again")
 
-// mayRunAhead has a later update claim its table's xmin, as a batch does.
 func (x *Executor) mayRunAhead(p *txn.Participant, r *state.Request) bool {
 	if r.Kind != analyze.Update {
-		return true
+		return x.Deferral.Holds() && x.MayNest(r.Plan)
 	}
-	if limit := x.Env.Timeouts.Lock; r.RanAhead || 0 < limit && limit < 2*timing.DoubtAfter { // it could run out behind a transaction that has committed
+	if r.RanAhead || !x.mayWaitForDecided() {
 		return false
 	}
 	if !p.Begun() {
-		return x.Pinned[p.Store] == nil
+		return x.Pinned[p.Store] == nil && (!r.Alone || x.recordOf(r.Statement).isRested())
 	}
-	granted, _ := x.Versions.Claim(x.Tx.Context(), p.Store, r.Writes[0], versions.Batched)
-	return granted
+	return x.MayNest(r.Plan)
 }
 
 func (x *Executor) runAhead(p *txn.Participant, r *state.Request) (tag string, err error) {
@@ -54,11 +50,11 @@ func (x *Executor) runAhead(p *txn.Participant, r *state.Request) (tag string, e
 	if r.Kind == analyze.Update {
 		p.RetireBarrier()
 	}
-	if x.Tx.Connected() {
+	lasts := x.Tx.Connected() || r.Alone
+	if r.Listing = x.listingAhead(p, r, lasts); lasts && r.Listing == nil {
 		x.Tx.StartBarrier(p)
 	} else { // a statement in another store is likely to retire it before the commit
-		written := []xact.Table{{Store: p.Store, Name: r.Writes[0].Qualified}}
-		defer time.AfterFunc(stuckAhead, func() { x.Tx.BarrierFor(written) }).Stop()
+		defer x.helpIfStuck(p, r.Writes[0].Qualified).Stop()
 	}
 	if x.NoteUse(p, r); !first {
 		x.conns.Of(p).ranAhead++
@@ -67,6 +63,7 @@ func (x *Executor) runAhead(p *txn.Participant, r *state.Request) (tag string, e
 	start := x.Out.Mark()
 	x.Out.Provide(func() (bool, error) { return r.Kind == analyze.Insert, nil }) // an update's notices and row wait for its outcome
 	tag, err = x.RunInside(p, r)
+	x.endAhead(p, r, mayHaveMissed(r, tag, err))
 	if err = x.Out.Settle(true, err); !mayHaveMissed(r, tag, err) || !p.Begun() {
 		if err == nil && !first {
 			p.Owe(keepAhead)
@@ -92,9 +89,8 @@ func (x *Executor) runAhead(p *txn.Participant, r *state.Request) (tag string, e
 }
 
 func mayHaveMissed(r *state.Request, tag string, err error) bool {
-	code := sqlstate.Of(err)
 	if r.Kind == analyze.Insert {
-		return code == sqlstate.ForeignKeyViolation
+		return sqlstate.Of(err) == sqlstate.ForeignKeyViolation
 	}
-	return err == nil && tag != "UPDATE 1" || txn.MayComeOfRows(code) && code != sqlstate.LockNotAvailable && !txn.IsLost(err) && !wire.IsStalePlan(err)
+	return err == nil && tag != "UPDATE 1" || mayComeOfVersion(err) && !wire.IsStalePlan(err)
 }

@@ -8,7 +8,7 @@ import (
 
 	"cleave/internal/cross/foreignkey"
 	"cleave/internal/pg/literal"
-	"cleave/internal/pg/sqlstate"
+	"cleave/internal/pg/unsupported"
 	"cleave/internal/pg/wire"
 	"cleave/internal/router/state"
 	"cleave/internal/router/txn"
@@ -19,7 +19,7 @@ import (
 // Cascade runs a foreign key's action as if it were a statement of the client's, with all that it can reach.
 func (x *Executor) Cascade(p *txn.Participant, table *catalog.Relation, access foreignkey.Access, queries []wire.Query) error {
 	if at := x.Tx.SerialAt; at != nil && at != p.Store {
-		return sqlstate.Errorf(sqlstate.Unsupported, "a SERIALIZABLE transaction cannot cascade from store %s to %s in store %s", at.Name, table, p.Store.Name)
+		return unsupported.Serializable.Errorf("a SERIALIZABLE transaction cannot cascade from store %s to %s in store %s", at.Name, table, p.Store.Name)
 	}
 	like, err := x.Tx.View.Analyzer.Get(cascadeLike(table, access), x.Env.Path)
 	if err != nil {
@@ -31,13 +31,13 @@ func (x *Executor) Cascade(p *txn.Participant, table *catalog.Relation, access f
 		return err
 	}
 	if len(homes) > 1 {
-		return sqlstate.Errorf(sqlstate.Unsupported, "a cascade to %s fires triggers that use both store %s and store %s", table, homes[0].Name, homes[1].Name)
+		return unsupported.FiredElsewhere.Errorf("a cascade to %s fires triggers that use both store %s and store %s", table, homes[0].Name, homes[1].Name)
 	}
 	if err := cmp.Or(x.RefuseUnseenTemporary(r), x.RefuseTemporaryElsewhere(r), x.Keeper.RefuseMissedSettings(r), x.guardRecalls(r), x.Keys.FollowTiming(r)); err != nil {
 		return err
 	}
 	if x.Keys.Enforcer().SwapsSettings() && x.missesLaterSetting(r.Plan) {
-		return sqlstate.Errorf(sqlstate.Unsupported, "a function's cascade to %s in another store fires a trigger that may read what the parent's AFTER trigger sets", table)
+		return unsupported.KeyTrigger.Errorf("a function's cascade to %s in another store fires a trigger that may read what the parent's AFTER trigger sets", table)
 	}
 	if err := x.Tx.AwaitBarrier(p, r.Plan); err != nil {
 		return err

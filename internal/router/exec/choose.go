@@ -21,7 +21,7 @@ func (x *Executor) Choose(r *state.Request, s strategy.Statement) (strategy.Stra
 	s.Session = strategy.Session{
 		Catalog: tx.View.Catalog, Split: len(tx.View.Seeded) > 1,
 		KeepsSnapshot: tx.KeepsSnapshot(), Frozen: tx.Frozen != nil, ChangedSchema: tx.ChangedSchema,
-		Deferring: x.Deferral.Any(), KeysPending: x.Keys.HasPending(),
+		Deferring: x.Deferral.Any(), Holder: x.Deferral.Holds(), KeysPending: x.Keys.HasPending(),
 		Pinned: len(x.Pinned) > 0, Timed: x.Env.Timeouts.Statement > 0, Off: x.Off,
 		Standby: x.Env.Standby && r.Alone && !r.Time.Statement && !tx.Connected() && len(tx.Log) == 0,
 	}
@@ -34,7 +34,7 @@ func (x *Executor) Choose(r *state.Request, s strategy.Statement) (strategy.Stra
 
 // chooseAt is choose for a statement whose tables are all in one store.
 func (x *Executor) chooseAt(p *txn.Participant, r *state.Request, declined strategy.Strategy) strategy.Strategy {
-	home := strategy.Home{Begun: p.Begun(), Wrote: p.Wrote, Savepoints: x.conns.Of(p).ranAhead}
+	home := strategy.Home{Begun: p.Begun(), Wrote: p.Wrote, Locked: x.Deferral.LockedTables(), Savepoints: x.conns.Of(p).ranAhead}
 	if g := p.Store.Last(); g != nil {
 		home.State = g.State
 	}

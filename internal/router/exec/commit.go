@@ -9,6 +9,8 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
+	"cleave/internal/base/shortcut"
+	"cleave/internal/hot/shape"
 	"cleave/internal/router/deferral"
 	"cleave/internal/router/state"
 	"cleave/internal/router/strategy"
@@ -31,6 +33,9 @@ func (x *Executor) CommitWrites() error {
 		return err
 	}
 	if err := x.runLateWork(); err != nil {
+		return err
+	}
+	if err := x.Deferral.BoardProbes(); err != nil {
 		return err
 	}
 	if err := cmp.Or(x.awaitRenamed(), x.claimIdentified()); err != nil {
@@ -57,7 +62,7 @@ func (x *Executor) CommitWrites() error {
 	switch path, _ := strategy.ChooseCommit(strategy.Commit{Voters: len(voters), Wrote: wrote, Deferred: x.Deferral.Any()}); path { //nolint:exhaustive // see above
 	case strategy.Batch:
 		if err = x.Deferral.CommitDeferred(voters); errors.Is(err, deferral.ErrAlone) {
-			if err = x.Deferral.TurnHolder("its batch has handed it back"); err == nil {
+			if err = x.Deferral.TurnHolder(shape.ErrHandedBack); err == nil {
 				err = x.CommitWrites()
 			}
 		}
@@ -72,6 +77,9 @@ func (x *Executor) CommitWrites() error {
 
 func (x *Executor) commitAcross(voters []*txn.Participant) error {
 	tx := &x.Tx
+	for _, p := range voters {
+		p.KeepsMark = x.Off.Has(shortcut.ShortSchemaMarks)
+	}
 	if x.MayEndReadOnly() {
 		switch readOnly, hasID, err := tx.AskMode(voters); {
 		case err != nil:

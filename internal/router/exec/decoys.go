@@ -14,6 +14,7 @@ import (
 // Dynamic SQL whose text comes from a table may name any prepared statement or cursor of the session, and no text shows which.
 // So while it runs, its store has a decoy under each name that it lacks, whose use is a refusal that no handler catches.
 
+// refuseDecoy is of the kinds unsupported.InFunction and unsupported.Cursor.
 const refuseDecoy = `SELECT cleave.doom('0A000', 'dynamic SQL has used a prepared statement or cursor of the session that its store does not have',
 	'Send that command from the client.')`
 

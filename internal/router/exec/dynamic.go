@@ -4,7 +4,7 @@ import (
 	"cmp"
 	"regexp"
 
-	"cleave/internal/pg/sqlstate"
+	"cleave/internal/pg/unsupported"
 	"cleave/internal/pg/wire"
 	"cleave/internal/router/state"
 	"cleave/internal/sql/analyze"
@@ -24,6 +24,9 @@ func passesLock(r *state.Request) bool {
 
 // RefuseHiddenLocks comes before a statement.
 func (x *Executor) RefuseHiddenLocks(r *state.Request) error {
+	if err := x.refuseUncountedLocks(r); err != nil {
+		return err
+	}
 	if !r.State.FreeSQL || !state.RunsQuery(r) || !passesLock(r) {
 		return cmp.Or(x.RefuseUnguarded(r), x.refuseCascadedLocks(r))
 	}
@@ -35,7 +38,7 @@ func (x *Executor) RefuseHiddenLocks(r *state.Request) error {
 }
 
 func errHiddenLock(at *store.Store) error {
-	e := sqlstate.Errorf(sqlstate.Unsupported, "dynamic SQL would take an advisory lock in store %s, where other sessions do not look for it", at.Name)
+	e := unsupported.AdvisoryLock.Errorf("dynamic SQL would take an advisory lock in store %s, where other sessions do not look for it", at.Name)
 	e.Hint = "Take the lock in a statement of its own."
 	return e
 }
@@ -66,7 +69,7 @@ func (x *Executor) takeLeftovers(r *state.Request, row [][]byte) error {
 		return errHiddenLock(p.Store)
 	case statement:
 		p.Conn().Close()
-		return sqlstate.Errorf(sqlstate.Unsupported, "a router does not take PREPARE in dynamic SQL without its DEALLOCATE; send it by itself")
+		return unsupported.InFunction.Errorf("a router does not take PREPARE in dynamic SQL without its DEALLOCATE; send it by itself")
 	}
 	x.PinLeftovers(p, temporary || cursor, locks)
 	return x.DDL.FollowHidden(r, string(row[4]), string(row[1]) == "on", row[5])

@@ -1,7 +1,7 @@
 package exec
 
 import (
-	"cleave/internal/pg/sqlstate"
+	"cleave/internal/pg/unsupported"
 	"cleave/internal/router/sequences"
 	"cleave/internal/router/state"
 	"cleave/internal/router/txn"
@@ -36,7 +36,7 @@ func (x *Executor) Evaluator(piece *state.Request) (*txn.Participant, error) {
 		return nil, err
 	}
 	if len(homes) > 1 || piece.MayWrite || len(piece.Reads) > 0 || piece.LastValue || piece.SessionState || piece.Advisory {
-		return nil, sqlstate.Errorf(sqlstate.Unsupported, "a router cannot evaluate this argument; select its value first")
+		return nil, unsupported.Argument.Errorf("a router cannot evaluate this argument; select its value first")
 	}
 	if err := x.Tx.Isolate(piece.Plan, piece.Alone, homes); err != nil {
 		return nil, err

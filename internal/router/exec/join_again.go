@@ -40,7 +40,7 @@ type again struct {
 
 // mark comes before the fetches.
 func (a *across) mark(throughout bool) {
-	if a.throughout = a.throughout || throughout; a.marked {
+	if a.throughout = a.throughout || throughout && (len(a.begun) == 0 || a.x.MayNest(a.plan)); a.marked {
 		return
 	}
 	a.marked = true

@@ -119,17 +119,11 @@ func (a *across) checkVersion(shown []byte) error {
 		a.unsurveyed.Store(true)
 		return errOutdated
 	}
-	if version > a.cache.Catalog().Version && !a.x.Tx.ChangedSchema && !a.isSpared(version) {
+	if version > a.cache.Catalog().Version && !a.x.Tx.ChangedSchema && !a.x.Spares(version, a.plan) {
 		a.newer.Store(version)
 		return errOutdated
 	}
 	return nil
-}
-
-func (a *across) isSpared(version int64) bool {
-	ctx, cancel := context.WithTimeout(a.x.Tx.Context(), store.Lease) // the first store may be down
-	defer cancel()
-	return a.x.spares(ctx, version, a.plan)
 }
 
 // awaitNewer returns once the router has any later catalog that a store has shown.

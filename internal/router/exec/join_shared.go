@@ -15,6 +15,7 @@ import (
 	"cleave/internal/router/state"
 	"cleave/internal/router/strategy"
 	"cleave/internal/router/txn"
+	"cleave/internal/router/view"
 )
 
 // Lone reads of one shape that wait for the same cut share a join. The first is its leader: it runs its own statement as any other, and then
@@ -24,8 +25,8 @@ const (
 	maxCompanions = 64
 	// joinPatience is how long after the cut a leader is waited for, and how long one statement may hold up the others.
 	joinPatience = 200 * time.Millisecond
-	// A leader can fail just after a flip. Its companions then wait for the next cut, since each would otherwise take a
-	// connection to every store. After more failures in a row a shape shares no joins for a time, which doubles.
+	// If a leader fails, its companions wait for the next cut, since each would otherwise take a connection to every store. After more
+	// failures in a row a shape shares no joins for a time, which doubles. Those beside a flip or a new catalog do not count.
 	passingFailures = 1
 	sharingRest     = 500 * time.Millisecond
 	mostDoublings   = 6
@@ -48,6 +49,7 @@ type sharedJoins struct {
 	failures int // in a row
 	rested   time.Time
 
+	tallying  chan struct{} // has an element for each that is under way
 	lastTally time.Duration
 	nextTally time.Time
 }
@@ -66,6 +68,8 @@ type joinMember struct {
 type sharedJoin struct {
 	*wire.Shared[joinKey, joinMember]
 	all      *sharedJoins
+	tracker  *view.Tracker
+	planned  *view.View
 	regroups bool // it has failed, and its companions are to share another
 }
 
@@ -85,7 +89,7 @@ func (a *across) mayShare(r *state.Request) bool {
 // enrolment returns what puts a statement in the shared join of a cut that has yet to begin.
 func (a *across) enrolment(r *state.Request, me join.Companion) func(*txn.Moment) {
 	if r.ShareMemo.Load() == nil {
-		r.ShareMemo.CompareAndSwap(nil, &sharedJoins{open: map[joinKey]*sharedJoin{}})
+		r.ShareMemo.CompareAndSwap(nil, &sharedJoins{open: map[joinKey]*sharedJoin{}, tallying: make(chan struct{}, talliesAtOnce)})
 	}
 	all, class := r.ShareMemo.Load().(*sharedJoins), a.x.classOf(r, nil) //nolint:forcetypeassert // it holds nothing else
 	return func(moment *txn.Moment) {
@@ -99,7 +103,7 @@ func (a *across) enrolment(r *state.Request, me join.Companion) func(*txn.Moment
 			a.member = membership{j, j.Add(member)}
 			return
 		}
-		j := &sharedJoin{Shared: wire.NewShared(key, member), all: all}
+		j := &sharedJoin{Shared: wire.NewShared(key, member), all: all, tracker: a.x.Tracker, planned: a.x.Tx.View}
 		j.OnFinish, all.open[key], a.member = j.noteOutcome, j, membership{j, 0}
 	}
 }
@@ -126,9 +130,13 @@ func (j *sharedJoin) noteOutcome(answered bool) {
 	all := j.all
 	all.mu.Lock()
 	defer all.mu.Unlock()
-	if answered {
+	switch {
+	case answered:
 		all.failures = 0
-	} else if len(j.Members) > 1 {
+	case len(j.Members) == 1:
+	case j.tracker.ChangedSince(j.planned):
+		j.regroups = true
+	default:
 		if j.regroups = all.failures < passingFailures; !j.regroups {
 			all.rested = time.Now().Add(sharingRest << min(all.failures-passingFailures, mostDoublings))
 		}

@@ -51,7 +51,7 @@ func (x *Executor) excludingChildren(homes []*store.Store, r *state.Request, run
 	for start, try := x.Out.Mark(), 1; ; try++ {
 		var saved []*txn.Participant
 		for _, p := range x.Tx.Begun() {
-			if slices.Contains(stores, p.Store) {
+			if slices.Contains(stores, p.Store) && onlyLocks(r) {
 				p.Owe(beforeLocks)
 				saved = append(saved, p)
 			}
@@ -87,14 +87,20 @@ func (x *Executor) excludingChildren(homes []*store.Store, r *state.Request, run
 }
 
 // yieldingToChildren runs a statement. If that has removed a parent whose child is under way, it gives back its rows, waits, and
-// starts over.
+// starts over. One that leaves rows and is the first in its store begins there again, so that it needs no savepoint, and they keep their xmin.
 func (x *Executor) yieldingToChildren(homes []*store.Store, r *state.Request, run func() (string, error)) (string, error) {
 	if !r.Notes || len(homes) > 1 || x.Tx.KeepsSnapshot() || !slices.ContainsFunc(slices.Concat(r.Changes, r.Actions), keys.NamesParents) || !x.Repeatable(r) {
 		return run()
 	}
+	nests := onlyDeletes(r.Plan) || !x.Untouched(homes)
+	if nests && !x.MayNest(r.Plan) {
+		return run()
+	}
 	p, start := x.Tx.Participant(homes[0]), x.Out.Mark()
-	for range yieldTries {
-		p.Owe(beforeLocks)
+	for r.Yields < yieldTries {
+		if nests {
+			p.Owe(beforeLocks)
+		}
 		tag, err := run()
 		if err != nil {
 			return "", err
@@ -102,26 +108,44 @@ func (x *Executor) yieldingToChildren(homes []*store.Store, r *state.Request, ru
 		keys := x.Keys.Enforcer()
 		busy, err := keys.BusyRemoved(x.Tx.Context())
 		if err == nil && (busy == nil || !x.Out.Unsent(start)) {
-			p.Owe(keepLocks)
+			if nests {
+				p.Owe(keepLocks)
+			}
 			return tag, nil
 		}
-		if x.Out.Unsent(start) {
+		if r.Yields++; x.Out.Unsent(start) {
 			x.Out.Retract(start)
 		}
 		if err == nil {
-			err = x.Tx.RollBackTo(p, undoLocks)
+			err = x.giveBack(p, nests)
 		}
 		if err == nil {
-			p.Owe(keepLocks)
-			x.Clock.Undone(p)
 			keys.Abandon()
 			err = keys.AwaitChildren(x.Tx.Context(), busy)
 		}
 		if err = x.Keys.AfterKeyChecks(err); err != nil {
 			return "", err
+		} else if !nests {
+			return "", &AgainError{Cause: errYielded}
 		}
 	}
 	return run()
+}
+
+var errYielded = sqlstate.Errorf(sqlstate.Retry, "the statement has given way to a new row that refers to its own; run it again")
+
+// giveBack undoes that statement.
+func (x *Executor) giveBack(p *txn.Participant, nested bool) error {
+	if !nested {
+		x.Tx.Drop(p)
+		return nil
+	}
+	if err := x.Tx.RollBackTo(p, undoLocks); err != nil {
+		return err
+	}
+	p.Owe(keepLocks)
+	x.Clock.Undone(p)
+	return nil
 }
 
 // exclude waits for keys' locks, and keeps the rows meanwhile.

@@ -98,6 +98,9 @@ func (x *Executor) hasUnfired() bool {
 }
 
 func (x *Executor) fireAllLate() error {
+	if err := x.Deferral.ProbeNow(); err != nil {
+		return err
+	}
 	if err := x.Tx.AwaitBarrierForDeferred(); err != nil {
 		return err
 	}

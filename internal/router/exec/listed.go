@@ -6,6 +6,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"cleave/internal/base/shortcut"
 	"cleave/internal/cross/join"
 	"cleave/internal/pg/sqlstate"
 	"cleave/internal/router/state"
@@ -49,9 +50,10 @@ func (x *Executor) recordOf(st analyze.Statement) *readRecord {
 	return record
 }
 
-func (record *readRecord) pays() bool {
-	return record.quick.Load() && (record.rest.Load() <= 0 || record.rest.Add(-1) < 0)
-}
+func (record *readRecord) pays() bool { return record.quick.Load() && record.isRested() }
+
+// isRested counts a run.
+func (record *readRecord) isRested() bool { return record.rest.Load() <= 0 || record.rest.Add(-1) < 0 }
 
 func (x *Executor) runListed(p *txn.Participant, r *state.Request) (tag string, err error) {
 	record, passed := x.recordOf(r.Statement), false
@@ -61,14 +63,21 @@ func (x *Executor) runListed(p *txn.Participant, r *state.Request) (tag string, 
 		record.quick.Store(time.Since(began) < quickRead)
 	}
 	mayFail := r.Alone && x.pointMemoOf(r.Statement).byKey && x.chooseAt(p, r, strategy.Listed) == strategy.Alone // and take no transaction with it
-	if (record.tame || mayFail) && record.pays() {
+	saves := !record.tame && !r.Alone && !r.State.Calls && x.Deferral.Holds() && !x.Off.Has(shortcut.HeldRows)    // others wait for its two further trips
+	if (record.tame || mayFail || saves) && record.pays() {
+		if saves {
+			p.Owe(beforeProof)
+		}
 		listing := &state.Listing{Twice: x.ShowsOrder(p.Store.Last().State, r.Statement) != nil}
 		verdict := x.unlessMissed(p, r, listing, func() error { run(x.runPlainly); return err })
+		if saves && err == nil {
+			p.Owe(keepProved)
+		}
 		if verdict == nil {
 			record.reruns.Store(0)
 			return tag, err
 		}
-		if err != nil && p.Begun() {
+		if err != nil && p.Begun() && (!saves || x.revive(p) != nil) {
 			return "", errMissedCommit
 		}
 		if err := x.confirmHarmless(p, r); err != nil {

@@ -34,7 +34,7 @@ func (x *Executor) mayBeOutplanned(r *state.Request) bool {
 // QueueSchemaCheck follows a statement in its pipeline.
 func (x *Executor) QueueSchemaCheck(p *txn.Participant, r *state.Request) {
 	if x.mayBeOutplanned(r) {
-		p.QueueSchemaCheck(r.Version)
+		p.QueueSchemaCheck(x.holdsThrough(r.Plan))
 	}
 }
 
@@ -70,7 +70,7 @@ func (x *Executor) CatchUp(p *txn.Participant, requests []*state.Request, leader
 	for i, r := range requests {
 		known := p.Store.Last().State
 		if i == 0 || r.Plan != requests[i-1].Plan && (known.Unsurveyed || known.Schema > x.Tracker.Latest().Catalog.Version) {
-			if _, err := x.awaitSchemaOf(x.Tx.Context(), p.Store, r.Plan); err != nil {
+			if _, err := x.awaitSchemaOf(x.SparingSavepoints(), p.Store, r.Plan); err != nil {
 				return abandon(p, cmp.Or(x.Tx.Interruption(), err))
 			}
 		}
@@ -135,8 +135,27 @@ func (x *Executor) spares(ctx context.Context, version int64, plan *analyze.Plan
 	if first.Last().State.Schema < version {
 		_, _ = first.Refresh(ctx) // after a failure it shows another version
 	}
-	altered := first.Last().State.Altered
-	if altered == nil || altered.Version != version || version != plan.Version+1 || !strategy.Transparent(plan) {
+	return version != plan.Version && version == x.holdsThrough(plan)
+}
+
+// Spares is that with a short wait, since the first store may be down.
+func (x *Executor) Spares(version int64, plan *analyze.Plan) bool {
+	ctx, cancel := context.WithTimeout(x.Tx.Context(), store.Lease)
+	defer cancel()
+	return x.spares(ctx, version, plan)
+}
+
+// holdsThrough returns the last version that a plan is known to be right for. A store that is told that one raises no alarm for the
+// statements of other tables, while the router loads its catalog.
+func (x *Executor) holdsThrough(plan *analyze.Plan) int64 {
+	if g := x.Stores.First().Last(); g != nil && g.State.Altered != nil && g.State.Altered.Version == plan.Version+1 && isSparedBy(g.State.Altered, plan) {
+		return plan.Version + 1
+	}
+	return plan.Version
+}
+
+func isSparedBy(altered *store.Altered, plan *analyze.Plan) bool {
+	if !strategy.Transparent(plan) {
 		return false
 	}
 	concerns := func(rel *catalog.Relation) bool {
@@ -205,7 +224,7 @@ func (x *Executor) planAgain(p *txn.Participant, r *state.Request) (err error) {
 		return nil
 	}
 	if err := x.Tx.Open(p); err != nil {
-		return err
+		return abandon(p, err)
 	}
 	x.noteLasting(p, r)
 	x.noteNotifies(p, r)

@@ -6,7 +6,7 @@ import (
 	pg "github.com/pganalyze/pg_query_go/v6"
 
 	"cleave/internal/cross/oidmap"
-	"cleave/internal/pg/sqlstate"
+	"cleave/internal/pg/unsupported"
 	"cleave/internal/pg/wire"
 	"cleave/internal/router/state"
 	"cleave/internal/sql/analyze"
@@ -91,7 +91,7 @@ func (x *Executor) keepToFirstStore(r *state.Request, homes []*store.Store) erro
 	}
 	for _, at := range homes {
 		if what := r.State.Unlike(at.Database() == x.Stores.First().Database()); what != "" && at.Index != 0 {
-			e := sqlstate.Errorf(sqlstate.Unsupported, "%s would be that of store %s, and clients know only the first store's", what, at.Name)
+			e := unsupported.StoreNumber.Errorf("%s would be that of store %s, and clients know only the first store's", what, at.Name)
 			e.Hint = "Get it in a statement of its own and pass it as a value. For an object, use its name."
 			return e
 		}
@@ -105,7 +105,7 @@ func (x *Executor) shareID(r *state.Request, homes []*store.Store) error {
 		return nil
 	}
 	if r.Commits || slices.ContainsFunc(r.Writes, func(table *catalog.Relation) bool { return table.HasRules }) {
-		return sqlstate.Errorf(sqlstate.Unsupported, "a rule, or a procedure that commits, cannot be given the transaction's id outside the first store")
+		return unsupported.StoreNumber.Errorf("a rule, or a procedure that commits, cannot be given the transaction's id outside the first store")
 	}
 	const tell = `SELECT cleave.set_transaction_id($1, $2)`
 	r.Alone = false

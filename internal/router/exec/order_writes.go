@@ -7,6 +7,7 @@ import (
 	"strings"
 	"time"
 
+	"cleave/internal/base/shortcut"
 	"cleave/internal/commit/xact"
 	"cleave/internal/pg/sqlstate"
 	"cleave/internal/pg/wire"
@@ -54,7 +55,7 @@ func (x *Executor) listsKeysToLock(marks *store.State, r *state.Request) (tables
 // lockAllKeys runs such a query, and says whether it has found them all. If not, its answer is taken back. It keeps its locks, so a
 // second run finds those rows again.
 func (x *Executor) lockAllKeys(p *txn.Participant, r *state.Request, keys int) (tag string, done bool, err error) {
-	if r.Portal.BindOnly || r.Portal.MaxRows > 0 || r.Portal.Name != "" || !strategy.Transparent(r.Plan) {
+	if r.Portal.BindOnly || r.Portal.MaxRows > 0 || r.Portal.Name != "" || !strategy.Transparent(r.Plan) || x.Off.Has(shortcut.FoundKeys) {
 		return "", false, nil
 	}
 	err = x.Out.Provided(holdBack, func() (bool, error) {
@@ -93,7 +94,7 @@ func (x *Executor) startsOver(p *txn.Participant, r *state.Request) bool {
 func (x *Executor) writeInOrder(p *txn.Participant, r *state.Request, tables []string, keys int) (tag string, err error) {
 	record, order := x.recordOf(r.Statement), &r.Order
 	if order.Tries++; order.Tries == 1 { // one that draws ids would leave a gap
-		order.OnCut = keys == 0 && (!record.quick.Load() || len(r.Sequences) > 0)
+		order.OnCut = keys == 0 && (!record.quick.Load() || len(r.Sequences) > 0) || x.Off.Has(shortcut.ListedWrites)
 	}
 	order.Listing, order.Confirm, r.InOrder = state.Listing{Twice: true}, nil, tables
 	defer func() { r.InOrder = nil }()
@@ -102,7 +103,7 @@ func (x *Executor) writeInOrder(p *txn.Participant, r *state.Request, tables []s
 		if !order.Began.IsZero() {
 			record.quick.Store(time.Since(order.Began) < quickRead)
 		}
-		if keys == 0 || order.OnCut || err != nil || rowsOf(tag) < keys {
+		if keys == 0 || order.OnCut || err != nil || rowsOf(tag) < keys || x.Off.Has(shortcut.FoundKeys) {
 			err = x.judgeWrite(p, r, err)
 		}
 		return !errors.Is(err, txn.ErrOutOfOrder), err

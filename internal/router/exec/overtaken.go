@@ -30,7 +30,8 @@ type bookmarks []*txn.Participant
 
 func (x *Executor) bookmarkRead(r *state.Request, homes []*store.Store, givesWay bool) (b bookmarks) {
 	if !givesWay && (!x.Repeatable(r) || r.OwnTime || !slices.ContainsFunc(r.Reads, x.Tx.MayBeOvertaken)) ||
-		slices.ContainsFunc(homes, func(at *store.Store) bool { return x.Pinned[at] != nil && !x.Tx.BegunAt(at) }) {
+		slices.ContainsFunc(homes, func(at *store.Store) bool { return x.Pinned[at] != nil && !x.Tx.BegunAt(at) }) ||
+		slices.ContainsFunc(homes, x.Tx.BegunAt) && !x.MayNest(r.Plan) {
 		return nil
 	}
 	for _, at := range homes {
@@ -43,7 +44,7 @@ func (x *Executor) bookmarkRead(r *state.Request, homes []*store.Store, givesWay
 func (x *Executor) stuckGroups(r *state.Request, homes []*store.Store, entered int) []int {
 	groups := x.Tx.StuckGroups(entered)
 	if groups == nil || r.Alone || r.OwnTime || r.State.CatchesCancel || len(homes) > 1 || x.Pinned[homes[0]] != nil ||
-		!x.Repeatable(r) && (!x.onlyAnswers(r) || !strategy.Transparent(r.Plan) || len(r.Sequences) > 0) {
+		!x.Repeatable(r) && (!x.onlyAnswers(r) || !strategy.Transparent(r.Plan) || len(r.Sequences) > 0) || x.Tx.BegunAt(homes[0]) && !x.MayNest(r.Plan) {
 		return nil
 	}
 	return groups

@@ -2,6 +2,7 @@ package exec
 
 import (
 	"sync/atomic"
+	"time"
 
 	"cleave/internal/commit/xact"
 	"cleave/internal/router/contention"
@@ -16,7 +17,8 @@ import (
 // Plain is kept with a shape that may have that program.
 type Plain struct {
 	*strategy.Plain
-	coldAsOf atomic.Uint64 // the count of deferral.Signs.Kindled when hot rows last had nothing to do with its table
+	coldAsOf  atomic.Uint64             // the count of deferral.Signs.Kindled when hot rows last had nothing to do with its table
+	metCommit atomic.Pointer[time.Time] // see readIfQuiet
 }
 
 // PlainCall is what one statement of such a shape holds.
@@ -24,6 +26,7 @@ type PlainCall struct {
 	*Plain
 	row      contention.Row
 	counted  bool
+	lists    bool   // it reads a crossed table
 	unqueued func() // lets a mark for its table's queue be made
 }
 
@@ -33,9 +36,12 @@ func (x *Executor) EnterPlain(c *PlainCall, r *state.Request) bool {
 	if place.Store == nil || !place.Open || place.Peer != "" || !place.Store.Last().Valid() {
 		return false
 	}
-	if c.Key == nil { // a crossed table has quicker ways to be read
-		marks := place.Store.Last().State
-		return len(marks.Marks) == 0 || !xact.SchemaCrossed(marks) && !xact.Crossed(marks, c.Table.Qualified)
+	if marks := place.Store.Last().State; len(marks.Marks) > 0 && (xact.SchemaCrossed(marks) || xact.Crossed(marks, c.Table.Qualified)) {
+		c.lists = c.Key == nil && !xact.SchemaCrossed(marks) && !c.Watches && c.mayList(x.Off)
+		return c.lists // or else the general program has quicker ways past the barrier
+	}
+	if c.Key == nil {
+		return true
 	}
 	q := r.Query
 	if c.Literals {
@@ -100,7 +106,9 @@ func (x *Executor) TryPlain(c *PlainCall, r *state.Request) (string, error) {
 	t.homes, tx.Queried = []*store.Store{at}, true
 	p := tx.Participant(at)
 	send := func() (string, error) {
-		if err := tx.AwaitBarrier(p, r.Plan); err != nil {
+		if c.lists {
+			return x.readIfQuiet(c.Plain, p, r)
+		} else if err := tx.AwaitBarrier(p, r.Plan); err != nil {
 			return "", err
 		} else if !updates {
 			return x.runPoint(p, r)

@@ -22,6 +22,10 @@ func (x *Executor) runProbed(p *txn.Participant, r *state.Request) (tag string, 
 	if probe == nil {
 		return "", err != nil, err
 	}
+	return x.runBehindProbe(p, r, probe)
+}
+
+func (x *Executor) runBehindProbe(p *txn.Participant, r *state.Request, probe *join.Probe) (tag string, done bool, err error) {
 	start, how := x.Out.Mark(), x.chooseAt(p, r, strategy.Listed) // which is the last of the tries
 	if how != strategy.Alone {
 		p.Owe(beforeProof)
@@ -50,10 +54,10 @@ func (x *Executor) confirmHarmless(p *txn.Participant, r *state.Request) error {
 	if !x.Attempt.Outplanned {
 		return nil
 	}
-	if gain, err := x.gainOf(x.Tx.Context(), p.Store, r.Statement); err != nil || gain.Any() {
+	if gain, err := x.gainOf(x.SparingSavepoints(), p.Store, r.Statement); err != nil || gain.Any() {
 		return abandon(p, cmp.Or(x.Tx.Interruption(), err, error(ErrOutplanned)))
 	}
-	return nil
+	return x.Tx.Interruption()
 }
 
 func (x *Executor) aboutOneTable(p *txn.Participant, r *state.Request) join.Request {

@@ -27,7 +27,7 @@ type relay struct {
 
 // receive sends the participant's pipeline, in which r is relayed, and returns its tag.
 func (rl *relay) receive(p *txn.Participant, r *state.Request) (string, error) {
-	rl.simple, rl.of.answer.from = r.Simple, p
+	rl.simple, rl.of.answer.from, rl.x.StoredRows = r.Simple, p, 0
 	if rl.x.Tx.Plain {
 		if err := rl.x.Tx.Receive(p, rl); err != nil {
 			return "", err
@@ -67,6 +67,11 @@ func (rl *relay) Notice(n *pgconn.Notice) {
 	}
 	if n.Code == sqlstate.KeyNote {
 		x.Keys.NoteKey(n)
+		x.Handing.NoteKey(n)
+		return
+	}
+	if n.Code == sqlstate.RowNote {
+		x.StoredRows++
 		return
 	}
 	if n.Code == sqlstate.TriggerNote {

@@ -120,7 +120,7 @@ func countsOf(row [][]byte) (counts [2]int) {
 }
 
 func (x *Executor) takeAsRead(at *store.Store, table *catalog.Relation, once bool) error {
-	if err := x.claim(at, table, versions.Seen.Once(once), sharedXmin); err != nil || at.Index == 0 {
+	if err := x.claimSeen(at, table, once); err != nil || at.Index == 0 {
 		return err
 	}
 	if analyze.HoldsIDs(table) || x.shown.id && x.hasWritten(table) {

@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"cleave/internal/pg/sqlstate"
+	"cleave/internal/pg/unsupported"
 	"cleave/internal/pg/wire"
 	"cleave/internal/router/txn"
 	"cleave/internal/router/versions"
@@ -25,7 +26,7 @@ func (x *Executor) excludeBatches(p *txn.Participant, until wire.Query) error {
 	} else if table == nil {
 		return nil
 	}
-	e := sqlstate.Errorf(sqlstate.Unsupported, "dynamic SQL could read the xmin that rows of %s share, since they were committed in a batch", table)
+	e := unsupported.Xmin.Errorf("dynamic SQL could read the xmin that rows of %s share, since they were committed in a batch", table)
 	e.Detail = "Its text is computed or comes from a table, and a held cursor or a procedure that commits cannot be checked afterwards."
 	e.Hint = declareVersions
 	return e
@@ -70,14 +71,9 @@ func (x *Executor) confirmNamed(s *scans, failure error) error {
 	if s.of == nil || slices.Contains([]string{"23", "42"}, sqlstate.Of(failure)[:2]) {
 		return failure
 	}
-	cat, texts := x.Tx.View.Catalog, analyze.Strings(s.of.Query.SQL)
-	for _, name := range s.of.Stored {
-		for _, f := range cat.FunctionsNamed(name) {
-			texts = append(texts, analyze.Strings(f.Source)...)
-		}
-	}
+	cat, texts := x.Tx.View.Catalog, append(analyze.Strings(s.of.Query.SQL), x.storedStrings(s.of)...)
 	for _, table := range slices.DeleteFunc(analyze.TablesNamedIn(cat, texts...), x.Versions.Exempts) {
-		if refusal := x.claim(s.in.Store, table, versions.Seen.Once(true), sharedXmin); refusal != nil {
+		if refusal := x.claimSeen(s.in.Store, table, true); refusal != nil {
 			return explainComputed(refusal)
 		}
 	}

@@ -11,6 +11,7 @@ import (
 	"github.com/jackc/pgx/v5/pgconn"
 
 	"cleave/internal/pg/sqlstate"
+	"cleave/internal/pg/unsupported"
 	"cleave/internal/pg/wire"
 	"cleave/internal/router/state"
 	"cleave/internal/sql/overlay"
@@ -148,7 +149,7 @@ func (x *Executor) sendSignals(r *state.Request) error {
 			return err
 		}
 		if !done && (timeout > 0 || !strings.Contains(strings.ToLower(r.Sent), "pg_stat_activity")) {
-			e := sqlstate.Errorf(sqlstate.Unsupported, "the signal to process %d was answered with true, but there is no such process, or it did not end in time", pid)
+			e := unsupported.Signal.Errorf("the signal to process %d was answered with true, but there is no such process, or it did not end in time", pid)
 			e.Hint = "Give the process id as a constant or a parameter, or take it from pg_stat_activity."
 			return e
 		}

@@ -7,6 +7,7 @@ import (
 
 	"cleave/internal/pg/literal"
 	"cleave/internal/pg/sqlstate"
+	"cleave/internal/pg/unsupported"
 	"cleave/internal/pg/wire"
 	"cleave/internal/router/state"
 	"cleave/internal/sql/analyze"
@@ -42,7 +43,7 @@ func (x *Executor) truncateAcross(homes []*store.Store, r *state.Request) (tag s
 			return "", err
 		}
 		if tag, err = x.RunInside(p, &share); sqlstate.Of(err) == sqlstate.StaleEpoch && x.keepsCopy(at, r) {
-			e := sqlstate.Errorf(sqlstate.Unsupported, "store %s cannot truncate these tables while it keeps a copy of one for a move", at.Name)
+			e := unsupported.Truncate.Errorf("store %s cannot truncate these tables while it keeps a copy of one for a move", at.Name)
 			e.Hint = "Use DELETE, or finish the move first."
 			return "", e
 		} else if err != nil {
@@ -110,7 +111,7 @@ func (x *Executor) truncateShare(at *store.Store, r *state.Request) (wire.Query,
 		return x.Tx.View.Place(rel.Group).Store != at && !slices.Contains(needed, rel)
 	})
 	if len(stmt.Relations) == 0 {
-		return wire.Query{}, sqlstate.Errorf(sqlstate.Unsupported, "a trigger on TRUNCATE cannot use a table of store %s", at.Name)
+		return wire.Query{}, unsupported.FiredElsewhere.Errorf("a trigger on TRUNCATE cannot use a table of store %s", at.Name)
 	}
 	sql, err := analyze.Print(tree)
 	return wire.Query{SQL: sql, Once: true}, err

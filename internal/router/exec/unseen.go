@@ -3,7 +3,7 @@ package exec
 import (
 	"slices"
 
-	"cleave/internal/pg/sqlstate"
+	"cleave/internal/pg/unsupported"
 	"cleave/internal/pg/wire"
 	"cleave/internal/router/sequences"
 	"cleave/internal/router/settings"
@@ -48,7 +48,7 @@ func (x *Executor) noteDefines(p *txn.Participant, plan *analyze.Plan) {
 func (x *Executor) refuseCascadedLocks(r *state.Request) error {
 	for _, action := range r.State.Cascades {
 		if at := x.Tx.View.Place(action.Table.Group).Store; action.Advisory && (action.SessionLock || at != x.Stores.First()) {
-			e := sqlstate.Errorf(sqlstate.Unsupported, "a foreign key's action on %s would take an advisory lock out of the router's sight", action.Table)
+			e := unsupported.AdvisoryLock.Errorf("a foreign key's action on %s would take an advisory lock out of the router's sight", action.Table)
 			e.Hint = "Delete or update the children in a statement of their own, or keep them in their parent's store."
 			return e
 		}

@@ -1,10 +1,15 @@
 package exec
 
 import (
+	"cmp"
+	"slices"
+
+	"cleave/internal/pg/unsupported"
 	"cleave/internal/pg/wire"
 	"cleave/internal/router/state"
 	"cleave/internal/router/txn"
 	"cleave/internal/sql/analyze"
+	"cleave/internal/sql/catalog"
 )
 
 // No guard sees a sequence, a large object, LOCK or COPY TO. So where a statement may use what it does not name, its
@@ -26,6 +31,49 @@ func (x *Executor) locksOf(r *state.Request) state.Locks {
 		return state.StrongLocks
 	}
 	return state.NoLocks
+}
+
+// refuseUncountedLocks comes before a procedure that commits, which drops its locks before they can be counted. It goes by the names in sight.
+func (x *Executor) refuseUncountedLocks(r *state.Request) error {
+	if !r.Commits || !r.Alone || !r.HiddenLock && !state.Passes(r, analyze.QuotesLock) {
+		return nil
+	}
+	cat, texts := x.Tx.View.Catalog, analyze.Strings(r.Query.SQL)
+	for _, value := range r.Query.Params {
+		texts = append(texts, "'"+string(value)+"'")
+	}
+	values := texts
+	if r.Kind == analyze.Do { // its string is its code
+		values = nil
+	}
+	tables := analyze.QuotedLockTargets(cat, slices.Concat(texts, x.storedStrings(r)), values)
+	if len(tables) == 0 {
+		return nil
+	}
+	home, err := x.MainHome(r)
+	if err != nil {
+		return err
+	}
+	for _, table := range tables {
+		if !slices.ContainsFunc(tables, func(namesake *catalog.Relation) bool {
+			return namesake.Name == table.Name && cmp.Or(x.Tx.View.Place(namesake.Group).Store, home) == home
+		}) {
+			e := unsupported.Unseen.Errorf("a procedure that commits in store %s cannot LOCK %s by dynamic SQL, since another store owns it", home.Name, table)
+			e.Hint = "Write the LOCK without EXECUTE."
+			return e
+		}
+	}
+	return nil
+}
+
+// storedStrings returns those of the functions that a statement calls.
+func (x *Executor) storedStrings(r *state.Request) (texts []string) {
+	for _, name := range r.Stored {
+		for _, f := range x.Tx.View.Catalog.FunctionsNamed(name) {
+			texts = append(texts, analyze.Strings(f.Source)...)
+		}
+	}
+	return texts
 }
 
 // lateLocks is locksOf for deferred triggers.

@@ -6,6 +6,7 @@ import (
 	pg "github.com/pganalyze/pg_query_go/v6"
 
 	"cleave/internal/pg/sqlstate"
+	"cleave/internal/pg/unsupported"
 	"cleave/internal/router/state"
 	"cleave/internal/router/txn"
 	"cleave/internal/router/versions"
@@ -41,7 +42,7 @@ func (x *Executor) GuardXmin(r *state.Request) error {
 	for _, table := range slices.DeleteFunc(tables, x.Versions.Exempts) {
 		at, err := x.locateXmin(r, table)
 		if err == nil && (r.State.RowVersion || hidden) {
-			err = x.claim(at, table, versions.Seen, sharedXmin)
+			err = x.claimSeen(at, table, false)
 		}
 		if err == nil && at.Index != 0 {
 			err = x.claim(at, table, versions.Read, unlikeID)
@@ -121,6 +122,29 @@ func (x *Executor) claimIdentified() error {
 	return nil
 }
 
+// MayNest says whether a statement may run under a savepoint of the router's, which gives its rows another xmin than its transaction's id.
+func (x *Executor) MayNest(plan *analyze.Plan) bool {
+	return onlyDeletes(plan) || !slices.ContainsFunc(plan.Writes, func(table *catalog.Relation) bool {
+		at := x.Tx.View.Place(table.Group).Store
+		if at == nil {
+			return true
+		}
+		granted, _ := x.Versions.Claim(x.Tx.Context(), at, table, versions.Nested)
+		return !granted
+	})
+}
+
+// onlyDeletes says whether a statement leaves no row of its own.
+func onlyDeletes(plan *analyze.Plan) bool {
+	updates := func(c analyze.Change) bool { return !c.Deleted }
+	return plan.Kind == analyze.Delete && !slices.ContainsFunc(slices.Concat(plan.Changes, plan.Actions), updates) &&
+		!slices.ContainsFunc(plan.Writes, func(table *catalog.Relation) bool { return !changes(plan, table) })
+}
+
+func changes(plan *analyze.Plan, table *catalog.Relation) bool {
+	return slices.ContainsFunc(slices.Concat(plan.Changes, plan.Actions), func(c analyze.Change) bool { return c.Table.Root == table.Root })
+}
+
 func (x *Executor) hasWritten(table *catalog.Relation) bool {
 	return slices.ContainsFunc(x.Tx.Participants(), func(p *txn.Participant) bool {
 		return slices.ContainsFunc(p.Written(), func(written *catalog.Relation) bool { return written.Root.OID == table.Root.OID })
@@ -137,16 +161,24 @@ func (x *Executor) claim(at *store.Store, table *catalog.Relation, use versions.
 	return nil
 }
 
+// claimSeen is for a statement that may compare the xmin of rows.
+func (x *Executor) claimSeen(at *store.Store, table *catalog.Relation, once bool) error {
+	if err := x.claim(at, table, versions.Compared.Once(once), sharedXmin); err != nil {
+		return err
+	}
+	return x.claim(at, table, versions.Seen.Once(once), sharedXmin)
+}
+
 const declareVersions = "If xmin is only a row's version, list the table under row_versions in the cluster file, and restart the routers."
 
 func sharedXmin(table *catalog.Relation) error {
-	e := sqlstate.Errorf(sqlstate.Unsupported, "rows of %s may not have their own transactions' xmin, since they were committed in a batch or under a hot row", table)
+	e := unsupported.Xmin.Errorf("rows of %s may not have their own transactions' xmin, since they were committed in a batch or written under a savepoint of cleave's", table)
 	e.Hint = declareVersions
 	return e
 }
 
 func unlikeID(table *catalog.Relation) error {
-	e := sqlstate.Errorf(sqlstate.Unsupported, "clients cannot have both the xmin of %s and the ids of its writers, which are the first store's and would not match", table)
+	e := unsupported.Xmin.Errorf("clients cannot have both the xmin of %s and the ids of its writers, which are the first store's and would not match", table)
 	e.Hint = "Keep the id in a column, and compare with that. " + declareVersions
 	return e
 }

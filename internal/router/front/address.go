@@ -8,7 +8,7 @@ import (
 
 	pg "github.com/pganalyze/pg_query_go/v6"
 
-	"cleave/internal/pg/sqlstate"
+	"cleave/internal/pg/unsupported"
 	"cleave/internal/pg/wire"
 	"cleave/internal/router/state"
 	"cleave/internal/router/strategy"
@@ -72,7 +72,7 @@ func (s *session) tellClient(r *state.Request, client netip.AddrPort) error {
 		if !r.State.AsksAddress || r.Kind == analyze.DDL && r.Inner == 0 {
 			return nil
 		}
-		e := sqlstate.Errorf(sqlstate.Unsupported, "inet_client_addr() or inet_client_port() in a function, default, view or policy would describe the router")
+		e := unsupported.ClientAddress.Errorf("inet_client_addr() or inet_client_port() in a function, default, view or policy would describe the router")
 		e.Hint = "That takes a transaction that no procedure ends, and cleave's user must be a superuser."
 		return e
 	}

@@ -7,6 +7,7 @@ import (
 	"strings"
 
 	"cleave/internal/pg/sqlstate"
+	"cleave/internal/pg/unsupported"
 	"cleave/internal/pg/wire"
 	"cleave/internal/router/state"
 	"cleave/internal/router/txn"
@@ -158,7 +159,7 @@ func (s *session) findCursor(name string) (p *txn.Participant, source analyze.St
 	s.BeginImplicit()
 	if bound := s.portals[name]; bound != nil {
 		if bound.participant == nil {
-			return nil, source, sqlstate.Errorf(sqlstate.Unsupported, "a router cannot use portal %q as a cursor; send Execute for it", name)
+			return nil, source, unsupported.Cursor.Errorf("a router cannot use portal %q as a cursor; send Execute for it", name)
 		}
 		return bound.participant, bound.statement.Statement, nil
 	}
@@ -180,7 +181,7 @@ func (s *session) findCursor(name string) (p *txn.Participant, source analyze.St
 }
 
 func errCursorTwice(name string) error {
-	e := sqlstate.Errorf(sqlstate.Unsupported, "functions in two stores have each opened a cursor named %q", name)
+	e := unsupported.Cursor.Errorf("functions in two stores have each opened a cursor named %q", name)
 	e.Hint = "Give the refcursor variables names of their own before OPEN, or close one cursor before the next is opened."
 	return e
 }
@@ -250,7 +251,7 @@ func (s *session) followCursors(r *state.Request) error {
 		if homes, err := s.Route(r.Plan, nil); err != nil {
 			return err
 		} else if len(homes) > 1 || homes[0] != c.Store {
-			e := sqlstate.Errorf(sqlstate.Unsupported, "cursor %q is in store %s, and the statement that needs it runs in another", name, c.Store.Name)
+			e := unsupported.Cursor.Errorf("cursor %q is in store %s, and the statement that needs it runs in another", name, c.Store.Name)
 			e.Hint = "FETCH from the client, or keep the statement's tables with the cursor's."
 			return e
 		}

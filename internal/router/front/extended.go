@@ -8,6 +8,7 @@ import (
 	"github.com/jackc/pgx/v5/pgconn"
 
 	"cleave/internal/pg/sqlstate"
+	"cleave/internal/pg/unsupported"
 	"cleave/internal/pg/wire"
 	"cleave/internal/router/deferral"
 	"cleave/internal/router/reply"
@@ -78,6 +79,11 @@ func (s *session) parse(f *wire.Fields) error {
 		return err
 	}
 	s.Keeper.ForeseeResets(st.Statement, nil)
+	if !s.Tx.Queried && !s.isBoundNext(st) {
+		if err := s.countAsQuery(st); err != nil {
+			return err
+		}
+	}
 	// PostgreSQL reports a bad statement now, and fixes the types of a good one. An unnamed one that is bound at once can do without.
 	if next, _, err := s.in.Peek(); state.IsAnalysed(st.Plan) && (st.name != "" || err != nil || next != 'B') {
 		if err := s.beginningNothing(func() error { return s.describeStatement(st) }); err != nil {
@@ -203,14 +209,17 @@ func (s *session) comesNext(kind byte, prefix string, p *portal) bool {
 		string(body[:len(prefix)]) == prefix && string(body[len(prefix):end]) == p.name
 }
 
-// bindInStore opens a query's portal without running it. Other statements take their snapshots when they run.
+// bindInStore opens a query's portal without running it. At READ COMMITTED, other statements take their snapshots when they run.
 func (s *session) bindInStore(p *portal) error {
 	st := p.statement
-	if p.participant != nil || p.tag != "" || st.Plan == nil || st.Kind != analyze.Select || len(st.Writes) > 0 || st.State.SetsLocally {
+	if p.participant != nil || p.tag != "" {
 		return nil
 	}
+	if st.Plan == nil || st.Kind != analyze.Select || len(st.Writes) > 0 || st.State.SetsLocally {
+		return s.countAsQuery(st)
+	}
 	if function, _ := s.spans(st.Statement); function {
-		return nil
+		return s.countAsQuery(st)
 	}
 	r := state.Request{Statement: st.Statement, Sent: st.source, Query: p.query, Portal: wire.Portal{Name: p.storeName(), MaxRows: 1, BindOnly: true}}
 	_, err := s.dispatch(&r)
@@ -355,7 +364,7 @@ func (s *session) sendTag(tag string) {
 	}
 }
 
-var errRebind = sqlstate.Errorf(sqlstate.Unsupported,
+var errRebind = unsupported.Rebind.Errorf(
 	"a router reads a write at its Execute, and a setting that decides its meaning has changed since its Bind")
 
 func (s *session) runPortal(p *portal, r *state.Request) (tag string, err error) {

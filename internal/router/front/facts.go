@@ -13,7 +13,7 @@ import (
 	pg "github.com/pganalyze/pg_query_go/v6"
 
 	"cleave/internal/pg/literal"
-	"cleave/internal/pg/sqlstate"
+	"cleave/internal/pg/unsupported"
 	"cleave/internal/pg/wire"
 	"cleave/internal/router/settings"
 	"cleave/internal/router/state"
@@ -26,8 +26,8 @@ import (
 
 // supplyFacts gives a statement the sizes, statistics and processes that its own store does not know.
 func (s *session) supplyFacts(r *state.Request) error {
-	if r.State.HidesSource && state.RunsQuery(r) {
-		e := sqlstate.Errorf(sqlstate.Unsupported, "in a function or view, the source and reset_val of pg_settings would describe a pooled connection")
+	if (r.State.HidesSource || passesSettingSource(r)) && state.RunsQuery(r) {
+		e := unsupported.SettingSource.Errorf("in a function or view, the source and reset_val of pg_settings would describe a pooled connection")
 		e.Hint = "Read pg_settings in the statement itself."
 		return e
 	}
@@ -43,7 +43,7 @@ func (s *session) supplyFacts(r *state.Request) error {
 		})
 	}
 	if len(s.Tx.View.Owners) > 1 && (hidden || r.State.Facts && r.Kind == analyze.DDL) {
-		e := sqlstate.Errorf(sqlstate.Unsupported, "a function, view or CREATE ... AS would get sizes or statistics from one store only")
+		e := unsupported.Statistics.Errorf("a function, view or CREATE ... AS would get sizes or statistics from one store only")
 		e.Detail = fact
 		e.Hint = "Send its query by itself, or as INSERT ... SELECT. A function may ask for the size of a table that it names."
 		return e
@@ -60,6 +60,12 @@ func (s *session) supplyFacts(r *state.Request) error {
 		from.home = homes[0]
 	}
 	return s.RewriteTree(r, func(tree *pg.Node) (bool, error) { return overlay.Rewrite(tree, r.Path, s.Tx.View.Catalog, from) })
+}
+
+// passesSettingSource says whether a statement's values may become dynamic SQL that reads those columns.
+func passesSettingSource(r *state.Request) bool {
+	return r.State.PassesText && (slices.ContainsFunc(analyze.Strings(r.SQL), analyze.QuotesSettingSource) ||
+		slices.ContainsFunc(r.Query.Params, func(param []byte) bool { return analyze.QuotesSettingSource(string(param)) }))
 }
 
 // passedFact returns the fact that a statement's values speak of, if they may become dynamic SQL.

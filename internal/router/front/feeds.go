@@ -16,6 +16,7 @@ import (
 
 	"cleave/internal/base/sleep"
 	"cleave/internal/pg/sqlstate"
+	"cleave/internal/pg/unsupported"
 	"cleave/internal/pg/wire"
 	"cleave/internal/store"
 )
@@ -53,7 +54,7 @@ func (s *session) storeAsked(params map[string]string) (name string, passed map[
 // serveFeed joins the client to a store's primary, until either goes or the router stops.
 func (s *session) serveFeed(name string, params map[string]string) error {
 	if kind, asked := params["replication"]; asked && kind != "database" && !isOff.MatchString(kind) {
-		return sqlstate.Errorf(sqlstate.Unsupported, "a router takes only logical replication connections; for a physical copy, connect to a store")
+		return unsupported.Protocol.Errorf("a router takes only logical replication connections; for a physical copy, connect to a store")
 	}
 	at, err := s.Stores.Get(name)
 	if err != nil {
@@ -142,7 +143,7 @@ func (f *feed) checkName(ctx context.Context, pid uint32) error {
 	var named bool
 	err := f.primary.Pool.QueryRow(ctx, `SELECT cleave.is_named_as_standby($1)`, pid).Scan(&named)
 	if named {
-		e := sqlstate.Errorf(sqlstate.Unsupported, "a reader that synchronous_standby_names lists cannot come through a router")
+		e := unsupported.Reader.Errorf("a reader that synchronous_standby_names lists cannot come through a router")
 		e.Hint = "Give it another application_name, or connect it to the store itself."
 		return e
 	}

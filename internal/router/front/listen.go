@@ -11,6 +11,7 @@ import (
 	pg "github.com/pganalyze/pg_query_go/v6"
 
 	"cleave/internal/pg/sqlstate"
+	"cleave/internal/pg/unsupported"
 	"cleave/internal/pg/wire"
 	"cleave/internal/router/notify"
 	"cleave/internal/router/state"
@@ -234,7 +235,7 @@ func (s *session) supplyChannels(r *state.Request) error {
 		return true, nil
 	})
 	if err == nil && r.State.ListsChannels {
-		return sqlstate.Errorf(sqlstate.Unsupported, "a router answers pg_listening_channels only in a query's own text")
+		return unsupported.InFunction.Errorf("a router answers pg_listening_channels only in a query's own text")
 	}
 	return err
 }

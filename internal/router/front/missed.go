@@ -5,7 +5,7 @@ import (
 	"slices"
 	"strings"
 
-	"cleave/internal/pg/sqlstate"
+	"cleave/internal/pg/unsupported"
 	"cleave/internal/router/state"
 	"cleave/internal/router/txn"
 	"cleave/internal/sql/analyze"
@@ -29,7 +29,7 @@ func (s *session) refuseUnseenStatement(r *state.Request) error {
 	for _, start := range sought {
 		for name, st := range s.statements {
 			if name != "" && (name == start || st.fromSQL && strings.HasPrefix(name, start)) {
-				e := sqlstate.Errorf(sqlstate.Unsupported, "a function may use prepared statement %q, which only the router has", name)
+				e := unsupported.InFunction.Errorf("a function may use prepared statement %q, which only the router has", name)
 				e.Hint = "Send EXECUTE and DEALLOCATE from the client, or give the function the query itself."
 				return e
 			}
@@ -53,7 +53,7 @@ func (s *session) refuseUnseenCursor(r *state.Request) error {
 	}
 	for name, c := range s.Cursors {
 		if c.Store != home && (hidesLack || slices.Contains(r.State.CursorNames, strings.ToLower(name))) {
-			e := sqlstate.Errorf(sqlstate.Unsupported, "a function may use cursor %q, which is in store %s, and it runs in another", name, c.Store.Name)
+			e := unsupported.Cursor.Errorf("a function may use cursor %q, which is in store %s, and it runs in another", name, c.Store.Name)
 			e.Hint = "Pass the cursor's name as an argument, and keep the function's tables with the cursor's."
 			return e
 		}

@@ -11,6 +11,7 @@ import (
 	"github.com/jackc/pgx/v5/pgproto3"
 
 	"cleave/internal/pg/sqlstate"
+	"cleave/internal/pg/unsupported"
 	"cleave/internal/pg/wire"
 	"cleave/internal/router/order"
 )
@@ -19,7 +20,7 @@ import (
 // the router stops, and a mover's order then stands.
 func (s *session) serveOrder(role, format string) error {
 	if format != order.Format {
-		return sqlstate.Errorf(sqlstate.Unsupported, "this router takes orders in format %s; use the same version of cleave", order.Format)
+		return unsupported.Protocol.Errorf("this router takes orders in format %s; use the same version of cleave", order.Format)
 	}
 	s.Out.Encode(&pgproto3.AuthenticationOk{})
 	s.Out.Encode(&pgproto3.ParameterStatus{Name: order.Parameter, Value: order.Format})

@@ -1,7 +1,7 @@
 package front
 
 import (
-	"cleave/internal/pg/sqlstate"
+	"cleave/internal/pg/unsupported"
 	"cleave/internal/router/state"
 	"cleave/internal/sql/analyze"
 )
@@ -16,7 +16,7 @@ func (s *session) refuseStrayPages(r *state.Request) error {
 	if err != nil || len(homes) == 1 && (r.State.HiddenPages == "" || len(s.Tx.View.Owners) == 1) {
 		return err
 	}
-	e := sqlstate.Errorf(sqlstate.Unsupported, "a function on a relation's pages or statistics must run in the store that owns it, and that is not certain here")
+	e := unsupported.Pages.Errorf("a function on a relation's pages or statistics must run in the store that owns it, and that is not certain here")
 	e.Detail = r.State.HiddenPages
 	e.Hint = "Name the relation by a string constant, in a statement that uses no other store."
 	return e

@@ -32,15 +32,14 @@ var (
 func (s *session) runWrites(r *state.Request) (tag string, done bool, err error) {
 	entered := s.Tx.Entered()
 	w := s.writesFor(r)
-	if w == nil {
+	if w == nil || !w.markParents() {
 		s.Tx.LeaveGroups(entered)
 		return "", false, nil
 	}
 	s.Tx.Queried = true
-	w.markParents()
 	planned, keys := s.Tx.View, s.Keys.Enforcer().Pipeline()
 	end := len(w.steps) // of those that have succeeded
-	var failed []*store.Store
+	var failed, unreadable []*store.Store
 	for i, l := range w.legs {
 		stopped, refusal := w.send(l, end, keys)
 		if refusal == nil {
@@ -65,8 +64,11 @@ func (s *session) runWrites(r *state.Request) (tag string, done bool, err error)
 			return w.answer(0, refusal) // no key can be checked
 		}
 		end, err, failed = stopped, s.ExplainPlaceholder(l.Store, w.steps[stopped].Request, refusal), append(failed, l.Store)
+		if !l.nested {
+			unreadable = append(unreadable, l.Store)
+		}
 	}
-	if at, orphan := keys.Check(s.Tx.Context(), min(end+1, len(w.steps)), failed); orphan != nil {
+	if at, orphan := keys.Check(s.Tx.Context(), min(end+1, len(w.steps)), failed, unreadable); orphan != nil {
 		end, err = at, orphan
 	}
 	if err = s.Keys.AfterKeyChecks(err); err != nil {
@@ -92,17 +94,20 @@ func (w *writes) catchUp(l *leg, end int) error {
 	return w.s.executor.CatchUp(l.Participant, ran, w.steps[0].Request)
 }
 
-func (w *writes) markParents() {
+// markParents is false if their legs need a savepoint and cannot have one. That keeps the transaction's earlier writes readable
+// after a refusal. Where it has made none, another connection sees the same parents.
+func (w *writes) markParents() bool {
 	for _, l := range w.legs {
 		l.untouched = w.s.executor.Untouched([]*store.Store{l.Store})
 		for _, table := range l.whole.Writes {
 			for _, key := range table.ForeignKeys {
 				if other := w.legOf(w.s.Tx.View.Place(key.Parent.Group).Store); key.StandIn && other != nil {
-					other.parents = true
+					other.parents, other.nested = true, other.Writer
 				}
 			}
 		}
 	}
+	return !slices.ContainsFunc(w.legs, func(l *leg) bool { return l.nested && !w.s.executor.MayNest(l.whole.Plan) })
 }
 
 // undo takes the legs back, if their stores had nothing else of the transaction.
@@ -119,7 +124,7 @@ func (w *writes) undo(legs []*leg) bool {
 
 // revive lets the keys' checks read a store that has refused a statement.
 func (w *writes) revive(l *leg) (err error) {
-	if l.parents {
+	if l.nested {
 		_, err = w.s.Tx.Exec(l.Participant, undoLeg, keepLeg)
 	}
 	return err
@@ -161,9 +166,11 @@ func (w *writes) queue(l *leg, rec *recorder) {
 	if l.reorder && sequences.Draws(whole.Plan) {
 		s.Sequences.DoubtOrder()
 	}
-	if l.parents {
+	if l.nested {
 		s.executor.CountSavepoint(p)
 		p.Conn().QueueSilent(&beforeLeg)
+	}
+	if l.parents {
 		p.Conn().QueueSilent(&foreignkey.TellAllParents)
 	}
 	for _, st := range steps {
@@ -173,6 +180,8 @@ func (w *writes) queue(l *leg, rec *recorder) {
 	s.executor.QueueReadBacks(p, whole)
 	if l.parents {
 		p.Conn().QueueSilent(&foreignkey.TellFewParents)
+	}
+	if l.nested {
 		p.Conn().QueueSilent(&keepLeg)
 	}
 	s.executor.QueueSchemaCheck(p, steps[0].Request)

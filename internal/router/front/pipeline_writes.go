@@ -53,6 +53,7 @@ type leg struct {
 	plans   []*analyze.Plan // theirs, each once
 	whole   state.Request   // does all that they do
 	parents bool            // the store has parents for another leg's keys
+	nested  bool            // and it runs under a savepoint
 	reorder bool            // its steps have moved past an earlier leg's
 
 	untouched bool

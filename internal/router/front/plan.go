@@ -94,7 +94,12 @@ var steps = []step{
 	{"binary copy", func(p *analyze.Plan) bool { return p.Kind == analyze.CopyOut }, (*session).describeCopy},
 	{"seed", func(p *analyze.Plan) bool { return p.State.Random }, (*session).FollowSeed},
 	{"notifications", mayNotify, (*session).placeNotifications},
-	{"shadows", nil, (*session).RefuseShadows},
+	{"shadows", nil, func(s *session, r *state.Request) error {
+		if isControl(r.Plan) {
+			return nil
+		}
+		return s.RefuseShadows(r)
+	}},
 }
 
 // forOwnObjects are the steps whose need the shape does not tell.

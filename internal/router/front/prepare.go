@@ -11,6 +11,7 @@ import (
 
 	"cleave/internal/cross/oidmap"
 	"cleave/internal/pg/sqlstate"
+	"cleave/internal/pg/unsupported"
 	"cleave/internal/pg/wire"
 	"cleave/internal/router/state"
 	"cleave/internal/router/txn"
@@ -87,7 +88,7 @@ func (s *session) expandExecute(r *state.Request) error {
 		call = tree.GetExplainStmt().GetQuery()
 	}
 	if call.GetExecuteStmt() == nil {
-		return sqlstate.Errorf(sqlstate.Unsupported, "a router cannot create a table from a prepared statement; use its query")
+		return unsupported.CreateAs.Errorf("a router cannot create a table from a prepared statement; use its query")
 	}
 	st, err := s.statement([]byte(r.Name))
 	if err == nil {
@@ -120,7 +121,7 @@ func (s *session) expandExecute(r *state.Request) error {
 
 func (s *session) evaluateArguments(st *statement, arguments []*pg.Node) ([][]byte, error) {
 	if st.types == nil && st.Plan != nil && st.Params > 0 {
-		return nil, sqlstate.Errorf(sqlstate.Unsupported, "EXECUTE through a router takes parameters only for a statement made by PREPARE")
+		return nil, unsupported.Argument.Errorf("EXECUTE through a router takes parameters only for a statement made by PREPARE")
 	}
 	if len(st.types) == 0 {
 		return nil, nil

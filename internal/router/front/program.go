@@ -66,7 +66,7 @@ type call struct {
 
 // dispatch runs a statement, sends its description and rows to the client, and returns its tag.
 func (s *session) dispatch(r *state.Request) (string, error) {
-	if r.AfterTriggers != nil || r.State.Calls || r.Kind == analyze.Execute {
+	if r.AfterTriggers != nil || r.BeforeTriggers != nil || r.State.Calls || r.Kind == analyze.Execute {
 		return s.dispatchTied(r)
 	}
 	return s.run(r, (*call).choose)
@@ -185,7 +185,7 @@ func (c *call) admit() {
 func (c *call) screen() {
 	if c.Tag = ddl.SkippedMaintenance(c.Request); c.Tag != "" {
 		c.s.NoRows(c.Request)
-	} else if c.Private && (!analyze.IsOption(c.Name) || c.Kind != analyze.Set && c.Kind != analyze.Show) {
+	} else if c.Private && !c.Counted && (!analyze.IsOption(c.Name) || c.Kind != analyze.Set && c.Kind != analyze.Show) {
 		c.Err = state.ErrPrivate
 	}
 }
@@ -214,7 +214,7 @@ func (c *call) beginStatement() {
 	s.Keeper.ForeseeResets(r.Statement, r.Query.Params)
 	r.Alone = r.Alone && s.Tx.State == state.NoTransaction
 	s.BeginImplicit()
-	s.Tx.Alone, c.env = r.Alone && r.Kind != analyze.Begin, s.Env
+	s.Tx.Alone, s.Tx.Statement, c.env = r.Alone && r.Kind != analyze.Begin, r.Plan, s.Env
 }
 
 func (c *call) meetMechanisms() {
@@ -233,6 +233,9 @@ func (c *call) leaveMechanisms() {
 	c.s.Clock.Answered(c.Request)
 	if c.s.Tx.EndReads(); c.connected {
 		c.s.Tx.NoteStatement(nil)
+	}
+	if c.s.Deferral.Holds() { // or its commit would begin them, while others wait for its row
+		c.s.Tx.HurryReads()
 	}
 }
 
@@ -254,6 +257,8 @@ func (s *session) answerOrQueue(r *state.Request) (string, error) {
 	}
 	if err := s.Deferral.MakeWay(r); err != nil {
 		return "", err
+	} else if r.OnlyDeferred {
+		return "", errMustRun
 	}
 	return "", s.Deferral.TakeTurn(r)
 }
@@ -275,6 +280,8 @@ func (c *call) endTurn() {
 	}
 	if c.Err == nil {
 		c.s.Deferral.Disturb(c.Request)
+	} else if errors.Is(c.Err, errMustRun) { // it keeps its turn, and comes again
+		return
 	}
 	c.Err = c.s.Deferral.EndTurn(c.Request, c.Tag, c.Err)
 }

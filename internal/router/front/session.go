@@ -14,7 +14,9 @@ import (
 
 	"github.com/jackc/pgx/v5/pgconn"
 
+	"cleave/internal/base/shortcut"
 	"cleave/internal/pg/sqlstate"
+	"cleave/internal/pg/unsupported"
 	"cleave/internal/pg/wire"
 	"cleave/internal/router/clock"
 	"cleave/internal/router/ddl"
@@ -48,9 +50,14 @@ type session struct {
 
 	committedEarly bool // a procedure since the last Sync has been committed to its end
 
+	forgone shortcut.Set // what is off only until an upgrade has ended
+
 	executor *exec.Executor
 	exec.Parts
 	all []state.Part // in the order in which they hear of a transaction's end
+
+	afloat  []floating // see routine_order.go
+	landing bool       // one of those is running
 }
 
 func newSession(r *server, conn net.Conn) *session {
@@ -179,7 +186,7 @@ func (s *session) handle(kind byte, body []byte) error {
 // query runs a string of statements in the simple protocol.
 func (s *session) query(kind byte, f *wire.Fields) error {
 	if kind == 'F' {
-		return sqlstate.Errorf(sqlstate.Unsupported, "a router takes no fast-path function calls; call the function in SQL")
+		return unsupported.Protocol.Errorf("a router takes no fast-path function calls; call the function in SQL")
 	}
 	sql, err := wire.Decode(string(f.CString()), s.Env.Encoding)
 	if err = cmp.Or(f.Err(), err); err != nil {
@@ -237,6 +244,9 @@ func shiftPosition(err error, by int) error {
 func (s *session) fail(err error) (fatal bool) {
 	err = cmp.Or(s.Deferral.FillHoles(), err) // a statement that left a hole came earlier
 	e := s.Tx.Explain(s.Sequences.ConcealLostIDs(err))
+	if e.Code == sqlstate.Retry && errors.Is(s.Tx.Interruption(), state.ErrCanceled) { // it has cut a wait of the router's own short, and must not be run again
+		err, e = state.ErrCanceled, s.Tx.Explain(state.ErrCanceled)
+	}
 	s.CountError(err, e)
 	if s.committedEarly {
 		e = afterEarlyCommit(e)
@@ -260,6 +270,9 @@ func (s *session) ready() error {
 	}
 	if len(s.Pinned) > 0 {
 		s.ReviewPins()
+	}
+	if s.forgone != 0 {
+		s.resumeAfterUpgrade()
 	}
 	return s.Out.Flush()
 }

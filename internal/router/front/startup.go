@@ -21,6 +21,7 @@ import (
 	"cleave/internal/base/shortcut"
 	"cleave/internal/pg/auth"
 	"cleave/internal/pg/sqlstate"
+	"cleave/internal/pg/unsupported"
 	"cleave/internal/pg/wire"
 	"cleave/internal/router/order"
 )
@@ -96,6 +97,7 @@ func (s *session) logIn(leave *func()) error {
 	if s.Off, err = shortcut.Off(params); err != nil {
 		return sqlstate.Errorf(sqlstate.InvalidParameterValue, "%v", err)
 	}
+	s.forgoInUpgrade()
 	if s.Startup, err = startupSettings(params); err != nil {
 		return err
 	}
@@ -127,6 +129,7 @@ func (s *session) logIn(leave *func()) error {
 	}
 	if !role.isCounted() {
 		s.Deferral.Seated(seat)
+		s.warmFor(seat)
 	}
 	s.Out.Encode(&pgproto3.BackendKeyData{ProcessID: s.PID, SecretKey: s.cancelKey})
 	return s.ready()
@@ -153,7 +156,7 @@ func (s *session) readStartup() (map[string]string, error) {
 		case code>>16 == 3:
 			return s.startupParameters(&f, code&0xffff)
 		default:
-			return nil, sqlstate.Errorf(sqlstate.Unsupported, "unsupported frontend protocol %d.%d", code>>16, code&0xffff)
+			return nil, unsupported.AsPostgreSQL.Errorf("unsupported frontend protocol %d.%d", code>>16, code&0xffff)
 		}
 	}
 }

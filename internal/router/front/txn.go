@@ -11,6 +11,7 @@ import (
 	pg "github.com/pganalyze/pg_query_go/v6"
 
 	"cleave/internal/pg/sqlstate"
+	"cleave/internal/pg/unsupported"
 	"cleave/internal/router/state"
 	"cleave/internal/router/txn"
 	"cleave/internal/sql/analyze"
@@ -52,7 +53,7 @@ func (s *session) setTransaction(r *state.Request) (string, error) {
 		tx.Isolation = r.Isolation
 	}
 	if strings.Contains(strings.ToLower(r.Shape), "snapshot") && len(s.Tx.View.Owners) > 1 {
-		return "", sqlstate.Errorf(sqlstate.Unsupported, "a snapshot belongs to one store, and cannot be imported through a router")
+		return "", unsupported.TwoPhase.Errorf("a snapshot belongs to one store, and cannot be imported through a router")
 	}
 	if len(tx.Savepoints()) > 0 && len(tx.Begun()) == 0 { // some store must say which modes may still change
 		if _, err := tx.Exec(tx.Participant(s.Tracker.AnyStore())); err != nil {

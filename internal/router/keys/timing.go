@@ -3,7 +3,7 @@ package keys
 import (
 	"slices"
 
-	"cleave/internal/pg/sqlstate"
+	"cleave/internal/pg/unsupported"
 	"cleave/internal/router/state"
 	"cleave/internal/router/strategy"
 	"cleave/internal/sql/analyze"
@@ -70,7 +70,7 @@ func (k *Checker) refuseTiming(h hiddenTiming, tables []*catalog.Relation) error
 	}
 	for _, table := range tables {
 		if at := k.Tx.View.Place(table.Group).Store; at != h.at && strategy.AnyDeferrable(table, differs) {
-			e := sqlstate.Errorf(sqlstate.Unsupported, "SET CONSTRAINTS inside a function in store %s cannot reach %s, which is in another", h.at.Name, table)
+			e := unsupported.SetConstraints.Errorf("SET CONSTRAINTS inside a function in store %s cannot reach %s, which is in another", h.at.Name, table)
 			e.Hint = "Send SET CONSTRAINTS as a statement of its own."
 			return e
 		}

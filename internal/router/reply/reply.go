@@ -32,6 +32,9 @@ type Output struct {
 // Mark is a place in the output.
 type Mark struct{ at, flushes int }
 
+// Sent is a mark that nothing can be taken back to.
+var Sent = Mark{flushes: -1}
+
 // Mark returns the place of the next message.
 func (o *Output) Mark() Mark { return Mark{o.spool.size + len(o.Buffer), o.flushes} }
 

@@ -15,6 +15,7 @@ import (
 
 	"cleave/internal/pg/literal"
 	"cleave/internal/pg/sqlstate"
+	"cleave/internal/pg/unsupported"
 	"cleave/internal/pg/wire"
 	"cleave/internal/router/state"
 	"cleave/internal/router/txn"
@@ -37,7 +38,7 @@ func (seq *Tracker) SupplySequences(r *state.Request) error {
 		unseen := drawsUnseen(drawn) && (drawn.Unknown || !seq.insertsPlainRow(r, tree))
 		changed := analyze.ReplaceCalls(tree, func(n *pg.Node) (name, sql string) {
 			if name = seq.valueCall(r, n); name != "" && r.Kind == analyze.Declare {
-				err = sqlstate.Errorf(sqlstate.Unsupported, "a cursor cannot call %s, whose value may change before it is read; pass the value in", name)
+				err = unsupported.Currval.Errorf("a cursor cannot call %s, whose value may change before it is read; pass the value in", name)
 			} else if name != "" && err == nil {
 				sql, err = seq.sequenceValue(r, n.GetFuncCall(), drawn, unseen)
 			}
@@ -148,7 +149,7 @@ func (seq *Tracker) ExplainSequences(err error) error {
 }
 
 func errForgotten() error {
-	e := sqlstate.Errorf(sqlstate.Unsupported, "currval and lastval in stored code see only what their own transaction has drawn in their own store")
+	e := unsupported.Currval.Errorf("currval and lastval in stored code see only what their own transaction has drawn in their own store")
 	e.Hint = "Pass the value in from the statement, or take it from RETURNING."
 	return e
 }
@@ -283,7 +284,7 @@ func (seq *Tracker) readableSequence(r *state.Request, expression string) (oid, 
 		FROM (SELECT (`+expression+`)::regclass) given (named), pg_catalog.pg_class WHERE oid = named AND relkind = 'S'
 		UNION ALL SELECT NULL, NULL, NULL, true LIMIT 1`)
 	if e, ok := errors.AsType[*pgconn.PgError](err); ok && (e.Routine == "errorMissingColumn" || e.Routine == "errorMissingRTE") {
-		return "", "", sqlstate.Errorf(sqlstate.Unsupported, "a router cannot evaluate the argument of currval by itself: %s", e.Message)
+		return "", "", unsupported.Argument.Errorf("a router cannot evaluate the argument of currval by itself: %s", e.Message)
 	}
 	if err != nil {
 		return "", "", err
@@ -301,7 +302,7 @@ func (v *sequenceValues) get(key, what string) (string, error) {
 	case !ok:
 		return undefined(what), nil
 	case value == "":
-		e := sqlstate.Errorf(sqlstate.Unsupported, "the router did not keep %s from an earlier statement", what)
+		e := unsupported.Currval.Errorf("the router did not keep %s from an earlier statement", what)
 		e.Hint = "It keeps this user's values from now on, if the role that draws them may read them. RETURNING needs no such care."
 		return "", e
 	default:

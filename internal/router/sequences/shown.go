@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"slices"
 
+	"cleave/internal/base/shortcut"
 	"cleave/internal/router/state"
 	"cleave/internal/router/strategy"
 	"cleave/internal/router/txn"
@@ -67,7 +68,7 @@ func (seq *Tracker) KeepDraws() error {
 	}
 	for at, run := range seq.ShownDraws() {
 		names := seq.unkeptAt(at)
-		if u.unseen || seq.Tx.ChangedSchema {
+		if u.unseen || seq.Tx.ChangedSchema || names != nil && seq.Off.Has(shortcut.Ceilings) {
 			names = nil
 		} else if names == nil {
 			continue

@@ -8,7 +8,7 @@ import (
 	"slices"
 	"strings"
 
-	"cleave/internal/pg/sqlstate"
+	"cleave/internal/pg/unsupported"
 	"cleave/internal/pg/wire"
 	"cleave/internal/router/state"
 	"cleave/internal/router/txn"
@@ -78,11 +78,11 @@ func makeEnv(conn *pool.Conn, results []wire.Result, options state.Choices) (*st
 	value := func(i int) string { return string(shown[i]) }
 	e := &state.Env{SearchPath: value(0), Isolation: value(2), Choices: options, Reported: maps.Clone(conn.Params)}
 	if e.Encoding = e.Reported["client_encoding"]; e.Reported["standard_conforming_strings"] != "on" || slices.Contains(unsafeEncodings, e.Encoding) {
-		return nil, sqlstate.Errorf(sqlstate.Unsupported,
+		return nil, unsupported.Setting.Errorf(
 			"a router needs standard_conforming_strings = on, and a client_encoding that a server could use, such as UTF8")
 	}
 	if value(3) != "0" || value(4) != "off" { // they would print the token, which is a parameter of the router's queries
-		return nil, sqlstate.Errorf(sqlstate.Unsupported, "a router needs log_parameter_max_length_on_error = 0 and debug_print_plan = off")
+		return nil, unsupported.Setting.Errorf("a router needs log_parameter_max_length_on_error = 0 and debug_print_plan = off")
 	}
 	role := value(1)
 	if role == "none" {

@@ -12,6 +12,7 @@ import (
 
 	"cleave/internal/pg/literal"
 	"cleave/internal/pg/sqlstate"
+	"cleave/internal/pg/unsupported"
 	"cleave/internal/pg/wire"
 	"cleave/internal/router/state"
 	"cleave/internal/router/txn"
@@ -198,7 +199,7 @@ func (k *Keeper) refuseUntried(r *state.Request) error {
 		if k.custom.tried == 0 || number < k.custom.tried || k.follows(name) {
 			continue
 		}
-		e := sqlstate.Errorf(sqlstate.Unsupported, "a function may have set %s under a computed name, which the router did not follow", name)
+		e := unsupported.ComputedSetting.Errorf("a function may have set %s under a computed name, which the router did not follow", name)
 		e.Hint = "It follows this setting from now on. Call the function again."
 		return e
 	}
@@ -222,7 +223,7 @@ func (k *Keeper) refuseObscure(r *state.Request) error {
 	if err != nil || !k.custom.obscure && !slices.ContainsFunc(k.Tx.Participants(), elsewhere) {
 		return err
 	}
-	e := sqlstate.Errorf(sqlstate.Unsupported, "a function has set a setting under a name that the router cannot tell, and this statement computes a name to read")
+	e := unsupported.ComputedSetting.Errorf("a function has set a setting under a name that the router cannot tell, and this statement computes a name to read")
 	e.Hint = "Write the name out where it is read, or pass it to the function that sets it."
 	return e
 }

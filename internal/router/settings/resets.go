@@ -7,6 +7,7 @@ import (
 	"strings"
 
 	"cleave/internal/pg/sqlstate"
+	"cleave/internal/pg/unsupported"
 	"cleave/internal/pg/wire"
 	"cleave/internal/router/state"
 	"cleave/internal/sql/analyze"
@@ -135,7 +136,7 @@ func (k *Keeper) refuseWrongResets(r *state.Request) error {
 		if unfelt.MatchString(option) && !named(r.SQL) && !slices.ContainsFunc(k.Tx.View.Catalog.AllFunctions(), func(f *catalog.Function) bool { return named(f.Source) && readsSetting.MatchString(f.Source) }) {
 			continue
 		}
-		e := sqlstate.Errorf(sqlstate.Unsupported, "the statement may reset %s, which a pooled connection cannot take back to this session's start-up option", option)
+		e := unsupported.Reset.Errorf("the statement may reset %s, which a pooled connection cannot take back to this session's start-up option", option)
 		e.Hint = "Send RESET as a statement of its own, reset other settings by name, or give the option with SET."
 		return e
 	}
@@ -154,7 +155,7 @@ func (k *Keeper) RefuseLateResets(r *state.Request) error {
 		for _, at := range homes {
 			switch {
 			case lacks(k.Pinned[at], name):
-				e := sqlstate.Errorf(sqlstate.Unsupported, "the statement may reset %s, and this session's connection to store %s was not started with it", name, at.Name)
+				e := unsupported.Reset.Errorf("the statement may reset %s, and this session's connection to store %s was not started with it", name, at.Name)
 				e.Hint = "Send RESET as a statement of its own, or connect again."
 				return e
 			case k.Tx.BegunAt(at) && lacks(k.Tx.Participant(at).Conn(), name):
@@ -180,7 +181,7 @@ func (k *Keeper) RefuseWeakReset(r *state.Request) error {
 	if slices.Contains([]string{"on", "true", "yes", "1", "remote_apply"}, strings.ToLower(value)) {
 		return nil
 	}
-	e := sqlstate.Errorf(sqlstate.Unsupported, "a procedure that commits, or a cursor WITH HOLD, cannot reset synchronous_commit to %s", value)
+	e := unsupported.UnwatchedCommit.Errorf("a procedure that commits, or a cursor WITH HOLD, cannot reset synchronous_commit to %s", value)
 	e.Hint = "Others could read what a failover then loses. Reset other settings by name, or leave this one's default on."
 	return e
 }

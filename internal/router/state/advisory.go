@@ -4,7 +4,7 @@ import (
 	"regexp"
 	"slices"
 
-	"cleave/internal/pg/sqlstate"
+	"cleave/internal/pg/unsupported"
 	"cleave/internal/pg/wire"
 	"cleave/internal/router/txn"
 	"cleave/internal/sql/analyze"
@@ -72,7 +72,7 @@ func (s *Session) RefuseUnguarded(r *Request) error {
 	if err != nil || home.Index == 0 {
 		return err
 	}
-	e := sqlstate.Errorf(sqlstate.Unsupported, "a procedure would commit in store %s, where the session's advisory lock cannot protect it", home.Name)
+	e := unsupported.AdvisoryLock.Errorf("a procedure would commit in store %s, where the session's advisory lock cannot protect it", home.Name)
 	e.Hint = "Send each COMMIT from the client, or release the lock first."
 	return e
 }

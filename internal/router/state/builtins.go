@@ -2,6 +2,7 @@ package state
 
 import (
 	"bytes"
+	"context"
 	"slices"
 
 	"cleave/internal/pg/wire"
@@ -45,7 +46,9 @@ func (s *Session) GiveBodyIn(at *store.Store, primary *store.Primary, give strin
 	if ready, _ := s.bodies.Load(givenBody{at, give}); ready == primary {
 		return
 	}
-	if _, err := primary.Pool.Exec(s.Tx.Context(), give); err == nil {
+	ctx, cancel := context.WithTimeout(s.SparingSavepoints(), store.HoldLimit)
+	defer cancel()
+	if _, err := primary.Pool.Exec(ctx, give); err == nil {
 		s.bodies.Store(givenBody{at, give}, primary)
 	}
 }

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"cleave/internal/pg/sqlstate"
+	"cleave/internal/pg/unsupported"
 	"cleave/internal/pg/wire"
 	"cleave/internal/router/txn"
 	"cleave/internal/router/view"
@@ -45,7 +46,7 @@ func (s *Session) BeginReading(name string) error {
 	for _, l := range s.Tx.Log[min(c.LoggedAt, len(s.Tx.Log)):] {
 		seen := l.Origin != nil && !l.Origin.Sure && l.Origin.Value != s.Settings.Values()[l.Origin.Name] // all are logged after a function
 		if c.Role != s.Env.Role || slices.ContainsFunc(l.Locals, felt) || seen && felt(l.Origin.Name) {
-			e := sqlstate.Errorf(sqlstate.Unsupported, "cursor %q spans stores, and a setting has changed since its rows were fetched", name)
+			e := unsupported.LateSetting.Errorf("cursor %q spans stores, and a setting has changed since its rows were fetched", name)
 			e.Hint = "Change the setting before DECLARE."
 			return e
 		}

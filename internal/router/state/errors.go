@@ -25,5 +25,5 @@ func IsFaultOfValues(err error) bool {
 	return strings.HasPrefix(code, "22") || strings.HasPrefix(code, "42")
 }
 
-// ErrRefused is the error for a statement that has no strategy.
+// ErrRefused is the error for a statement that has no strategy. Each reason names its kind where it is chosen.
 func ErrRefused(why strategy.Reason) error { return sqlstate.Errorf(sqlstate.Unsupported, "%s", why) }

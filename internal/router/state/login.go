@@ -9,7 +9,7 @@ import (
 
 	"github.com/jackc/pgx/v5"
 
-	"cleave/internal/pg/sqlstate"
+	"cleave/internal/pg/unsupported"
 	"cleave/internal/pg/wire"
 	"cleave/internal/sql/analyze"
 	"cleave/internal/store"
@@ -20,7 +20,7 @@ const loginTriggersSince = 170000
 
 // ErrCountsLogins refuses a login trigger that would leave a trace of each pooled connection.
 func ErrCountsLogins(trigger string) error {
-	e := sqlstate.Errorf(sqlstate.Unsupported, "login trigger %s writes, and would do so for each of the routers' pooled connections too", trigger)
+	e := unsupported.Role.Errorf("login trigger %s writes, and would do so for each of the routers' pooled connections too", trigger)
 	e.Hint = analyze.SparePooled
 	e.Detail = "If it exists already, ALTER EVENT TRIGGER ... DISABLE on a direct connection to the first store lets routers in."
 	return e

@@ -8,7 +8,7 @@ import (
 	"strings"
 
 	"cleave/internal/commit/xact"
-	"cleave/internal/pg/sqlstate"
+	"cleave/internal/pg/unsupported"
 	"cleave/internal/pg/wire"
 	"cleave/internal/router/txn"
 	"cleave/internal/sql/analyze"
@@ -191,7 +191,7 @@ func (s *Session) RefuseShadows(r *Request) error {
 			continue
 		}
 		if slices.Contains(r.Reads, rel.Root) || slices.Contains(r.Writes, rel.Root) || strings.Contains(strings.ToLower(r.Shape), strings.ToLower(name)) {
-			e := sqlstate.Errorf(sqlstate.Unsupported, "a temporary relation has the same name as %s", rel)
+			e := unsupported.Temporary.Errorf("a temporary relation has the same name as %s", rel)
 			e.Hint = "Drop it as pg_temp." + name + ", and give it another name."
 			return e
 		}
@@ -211,7 +211,7 @@ func (s *Session) RefuseUnseenTemporary(r *Request) error {
 	if err != nil || home.Index == 0 {
 		return err
 	}
-	e := sqlstate.Errorf(sqlstate.Unsupported, "the statement may look for temporary relation %q in store %s, and it is in the first store", s.pins.temporary[i], home.Name)
+	e := unsupported.TemporaryElsewhere.Errorf("the statement may look for temporary relation %q in store %s, and it is in the first store", s.pins.temporary[i], home.Name)
 	e.Hint = "Pass such values in a custom setting."
 	return e
 }
@@ -228,7 +228,7 @@ func (s *Session) RefuseTemporaryElsewhere(r *Request) error {
 		if home, err := s.MainHome(r); err != nil {
 			return err
 		} else if home != at {
-			e := sqlstate.Errorf(sqlstate.Unsupported, "dynamic SQL has made temporary relation %q in store %s, and the statement runs in another", names[i], at.Name)
+			e := unsupported.TemporaryElsewhere.Errorf("dynamic SQL has made temporary relation %q in store %s, and the statement runs in another", names[i], at.Name)
 			e.Hint = "Use it only in statements on that store's tables. DISCARD TEMP drops it."
 			return e
 		}

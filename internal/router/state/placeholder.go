@@ -8,6 +8,7 @@ import (
 	"github.com/jackc/pgx/v5/pgconn"
 
 	"cleave/internal/pg/sqlstate"
+	"cleave/internal/pg/unsupported"
 	"cleave/internal/pg/wire"
 	"cleave/internal/sql/analyze"
 	"cleave/internal/sql/catalog"
@@ -25,15 +26,15 @@ func (s *Session) ExplainPlaceholder(at *store.Store, r *Request, err error) err
 	var refusal *pgconn.PgError
 	switch name := quotedInMessage.FindStringSubmatch(e.Message); {
 	case e.Code == sqlstate.StaleEpoch && r.Kind == analyze.DDL && !s.Tracker.ChangedSince(s.Tx.View):
-		refusal = sqlstate.Errorf(sqlstate.Unsupported, "the statement evaluates a function that uses another store: %s", e.Message)
+		refusal = unsupported.Fill.Errorf("the statement evaluates a function that uses another store: %s", e.Message)
 		refusal.Hint = "Change the schema first, and fill in or check the rows with a statement that names both tables."
 	case e.Code == sqlstate.SequenceExhausted && name != nil && !s.ownsSequence(at, name[1]):
-		refusal = sqlstate.Errorf(sqlstate.Unsupported, "store %s cannot draw from sequence %q, which is another store's", at.Name, name[1])
+		refusal = unsupported.Unseen.Errorf("store %s cannot draw from sequence %q, which is another store's", at.Name, name[1])
 		refusal.Hint = "Name it in a constant. To number a table's rows from it, add the column, set its default, and fill it with UPDATE."
 	case e.Code == sqlstate.UndefinedObject && at.Index != 0 && (e.File == "inv_api.c" || e.File == "pg_largeobject.c" || e.File == "be-fsstubs.c"):
-		refusal = sqlstate.Errorf(sqlstate.Unsupported, "store %s cannot use large objects, which are all in the first store", at.Name)
+		refusal = unsupported.FirstStoreOnly.Errorf("store %s cannot use large objects, which are all in the first store", at.Name)
 	case strings.HasPrefix(e.Code, "23") && (r.HiddenDDL || r.Opaque) && e.Where != "" && s.followsTable(at, e):
-		refusal = sqlstate.Errorf(sqlstate.Unsupported, "a function's DDL has failed on the copy of %s in store %s: %s", e.TableName, at.Name, e.Message)
+		refusal = unsupported.FailsElsewhere.Errorf("a function's DDL has failed on the copy of %s in store %s: %s", e.TableName, at.Name, e.Message)
 		refusal.Hint = "Send it as a statement of its own."
 	default:
 		return err

@@ -31,6 +31,9 @@ type Request struct {
 	Rewritten   bool   // its query is no longer the client's text
 	Decoys      Decoys
 
+	OnlyDeferred bool // it may not run yet: an earlier call of stored code has to, or it needs a savepoint
+	Counted      bool // it is a call that the router has given cleave.note_row
+
 	Notification string // the NOTIFY that the router holds in place of its own
 
 	// These are set by running it.
@@ -42,6 +45,7 @@ type Request struct {
 	InOrder      []string // the tables for which its snapshot is taken, and checked, before it runs
 	Order        WriteOrder
 	RanAhead     bool // of its barrier, and may have missed a commit
+	Yields       int  // how often it has given its rows back to their new children
 	Early        *Early
 	ChecksKeys   bool // it has run, and its keys are being checked
 	Join         JoinTries

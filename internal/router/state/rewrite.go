@@ -3,7 +3,7 @@ package state
 import (
 	pg "github.com/pganalyze/pg_query_go/v6"
 
-	"cleave/internal/pg/sqlstate"
+	"cleave/internal/pg/unsupported"
 	"cleave/internal/pg/wire"
 	"cleave/internal/sql/analyze"
 )
@@ -32,7 +32,7 @@ func (s *Session) Rewrite(r *Request, q wire.Query) error {
 		return err
 	}
 	if len(found) != 1 {
-		return sqlstate.Errorf(sqlstate.Unsupported, "the statement is empty")
+		return unsupported.Syntax.Errorf("the statement is empty")
 	}
 	if q.Promise != nil && !r.State.Facts { // the statistics of other stores have other types
 		q.Promise = &wire.Promise{SQL: q.SQL, Fields: q.Promise.Fields}

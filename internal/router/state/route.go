@@ -3,7 +3,7 @@ package state
 import (
 	"slices"
 
-	"cleave/internal/pg/sqlstate"
+	"cleave/internal/pg/unsupported"
 	"cleave/internal/router/strategy"
 	"cleave/internal/router/txn"
 	"cleave/internal/sql/analyze"
@@ -41,7 +41,7 @@ func (s *Session) route(plan *analyze.Plan, homes []*store.Store) ([]*store.Stor
 		}
 	}
 	if plan.SequenceList && len(s.Tx.View.Owners) > 1 {
-		e := sqlstate.Errorf(sqlstate.Unsupported, "the catalog lacks the values of sequences in other stores")
+		e := unsupported.SequenceValue.Errorf("the catalog lacks the values of sequences in other stores")
 		e.Hint = "Select last_value from the sequence itself. For a dump, use cleave backup."
 		return nil, e
 	}

@@ -1,6 +1,7 @@
 package state
 
 import (
+	"context"
 	"slices"
 	"strconv"
 
@@ -50,4 +51,12 @@ func ErrSavepointLost(name string) error {
 // OutsideBlock is PostgreSQL's error for a command that needs a transaction block.
 func OutsideBlock(command string) error {
 	return sqlstate.Errorf(sqlstate.NoActiveTransaction, "%s can only be used in transaction blocks", command)
+}
+
+// SparingSavepoints is the context for a short wait that cannot be given up without the whole transaction. Under a savepoint no cancel ends it.
+func (s *Session) SparingSavepoints() context.Context {
+	if len(s.Tx.Savepoints()) > 0 {
+		return s.Life
+	}
+	return s.Tx.Context()
 }

@@ -3,7 +3,7 @@ package state
 import (
 	"slices"
 
-	"cleave/internal/pg/sqlstate"
+	"cleave/internal/pg/unsupported"
 	"cleave/internal/pg/wire"
 	"cleave/internal/router/txn"
 	"cleave/internal/sql/analyze"
@@ -52,7 +52,7 @@ func (s *Session) FollowSeed(r *Request) error {
 		seed.replay = nil
 		return nil
 	case len(homes) > 1 || seed.replay == nil:
-		e := sqlstate.Errorf(sqlstate.Unsupported, "the sequence of random() that setseed began is in store %s, and cannot go on in another", seed.at.Name)
+		e := unsupported.Seed.Errorf("the sequence of random() that setseed began is in store %s, and cannot go on in another", seed.at.Name)
 		e.Hint = "Call setseed again before a statement on one store's tables, or drop the seed with DISCARD ALL."
 		return e
 	}

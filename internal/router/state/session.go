@@ -39,15 +39,16 @@ type Session struct {
 	Defaults *pool.Defaults    // as of its login
 	Env      *Env
 	Channels []string     // that it listens on
-	Off      shortcut.Set // that a test has it go without
+	Off      shortcut.Set // that a test or an upgrade has it go without
 
-	Tx      Transaction
-	Attempt Attempt
-	Out     reply.Output
-	Handing *Handing                       // while a statement leaves its AFTER triggers to the router
-	Doomed  error                          // ends the session at its next message
-	Parsing time.Time                      // when a Parse or Bind began what is not yet a transaction here, if that is timed
-	killed  atomic.Pointer[pgconn.PgError] // ends it at once; see kill
+	Tx         Transaction
+	Attempt    Attempt
+	Out        reply.Output
+	Handing    *Handing                       // while a statement leaves its AFTER triggers to the router
+	StoredRows int                            // how often the last statement has called cleave.note_row
+	Doomed     error                          // ends the session at its next message
+	Parsing    time.Time                      // when a Parse or Bind began what is not yet a transaction here, if that is timed
+	killed     atomic.Pointer[pgconn.PgError] // ends it at once; see kill
 
 	Pinned         map[*store.Store]*pool.Conn // connections that hold its temporary objects, locks or cursors
 	pins           pinState

@@ -5,7 +5,7 @@ import (
 
 	pg "github.com/pganalyze/pg_query_go/v6"
 
-	"cleave/internal/pg/sqlstate"
+	"cleave/internal/pg/unsupported"
 	"cleave/internal/sql/analyze"
 	"cleave/internal/sql/catalog"
 	"cleave/internal/store"
@@ -48,7 +48,7 @@ func (s *Session) RefuseTemporarySetters(r *Request) error {
 		schema, name := analyze.SplitName(parts)
 		for _, f := range s.Tx.View.Catalog.Functions(r.Path, schema, name) {
 			if does := s.Tx.View.Analyzer.Routine(f, r.Path); does.State.SetsSetting || does.State.HidesSetting || does.SessionState && does.Settings != nil {
-				e := sqlstate.Errorf(sqlstate.Unsupported, "a temporary relation cannot call %s, since other stores would miss the settings that it changes", name)
+				e := unsupported.TemporaryElsewhere.Errorf("a temporary relation cannot call %s, since other stores would miss the settings that it changes", name)
 				e.Hint = "Call it in a statement's own text."
 				return e
 			}

@@ -23,6 +23,7 @@ const (
 	// These may have to run twice, and wait for no barrier the first time.
 	optimistic = harmless | timed | analyze.TimeOwn | analyze.Catches | analyze.Settings | analyze.SystemCatalog | analyze.BackendPID
 	ahead      = harmless | timed | writing | analyze.TimeOwn | analyze.Catches | analyze.Settings | analyze.Notifies | analyze.BackendPID
+	held       = harmless | timed | analyze.MayWrite | analyze.Notes | analyze.TimeOwn | analyze.Locks
 
 	// A statement that overtakes deferred ones must show all that it could learn of them, or do to them.
 	transparent = harmless | timed | writing | analyze.TimeOwn | analyze.TimeCascades | analyze.Locks | analyze.Settings | analyze.Catches |

@@ -1,5 +1,7 @@
 package strategy
 
+import "cleave/internal/hot/shape"
+
 // Path is a way to commit a transaction.
 type Path int
 
@@ -32,7 +34,7 @@ func ChooseCommit(c Commit) (Path, Reason) {
 	case !c.Deferred:
 		return OneByOne, "no write depends on another store"
 	case c.Unpreparable:
-		return RunDeferred, "its transaction has work that cannot be prepared"
+		return RunDeferred, Reason(shape.ErrUnpreparable)
 	case c.SharesStore && c.NeedsRows:
 		return RunDeferred, sharedStore
 	case c.SharesStore:
@@ -41,4 +43,4 @@ func ChooseCommit(c Commit) (Path, Reason) {
 	return Batch, "it has deferred statements"
 }
 
-const sharedStore Reason = "its transaction has other writes in the same store"
+const sharedStore = Reason(shape.ErrSharedStore)

@@ -66,6 +66,12 @@ CREATE TEMP TABLE there (n int)
 0A000 TABLE there
 0A000 DROP TABLE there
 DROP TABLE pg_temp.there
+CREATE TABLE roll (n int)
+BEGIN; CREATE TEMP TABLE roll (n int)
+SAVEPOINT roll
+ROLLBACK TO roll
+ROLLBACK
+DROP TABLE roll
 SELECT id, width FROM there ORDER BY 1
 
 -- Maintenance meets placeholders.

@@ -3,6 +3,7 @@ package txn
 import (
 	"cmp"
 	"context"
+	"slices"
 
 	"cleave/internal/pg/wire"
 )
@@ -10,8 +11,8 @@ import (
 // finalWrites go in the pipeline which prepares or commits their participant.
 type finalWrites struct {
 	queries   []wire.Query
-	explain   func(error) error
-	completed int // in that pipeline
+	explain   []func(error) error // by query
+	completed int                 // in that pipeline
 }
 
 // Take implements wire.Handler.
@@ -20,7 +21,7 @@ func (w *finalWrites) Take(wire.Result) { w.completed++ }
 // failure returns the commit's error if the pipeline has ended with err before they had all run, and otherwise nil.
 func (w *finalWrites) failure(err error) error {
 	if w.completed < len(w.queries) {
-		return w.explain(err)
+		return w.explain[w.completed](err)
 	}
 	return nil
 }
@@ -28,7 +29,7 @@ func (w *finalWrites) failure(err error) error {
 // WriteAtCommit has the participant run queries as the first step of its commit, at no round trip. Nobody sees their results or
 // their notes. Explain turns the error of one into the commit's.
 func (tx *Tx) WriteAtCommit(p *Participant, queries []wire.Query, explain func(error) error) error {
-	p.final = finalWrites{queries: queries, explain: explain}
+	p.final = finalWrites{queries: append(p.final.queries, queries...), explain: append(p.final.explain, slices.Repeat([]func(error) error{explain}, len(queries))...)}
 	return tx.Connect(p)
 }
 

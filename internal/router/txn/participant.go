@@ -21,6 +21,8 @@ type Participant struct {
 	Soiled bool       // its connection holds a session's lock of the router's own, and so can serve nobody else
 	Rank   *xact.Rank // if a batch is to finish it, in the order of a hot row
 
+	KeepsMark bool // as in xact.Participant
+
 	BeforeCommit func() // is called last before its COMMIT is sent, if it is a voter and is not prepared
 
 	Wiped bool   // see QueueWipe
@@ -57,6 +59,7 @@ type progress struct {
 	onCut     bool // its SERIALIZABLE transaction's snapshot is of one moment with the others that say so
 	spare     bool // it has only taken a snapshot, in case that is needed, so its store's fate does not matter
 	began     time.Time
+	heard     heardOf      // see RenewRowTypes
 	opened    int          // pipelines
 	owed      []wire.Query // to run before its next statement
 	stamp     uint64       // of the view whose epochs are in force there
@@ -123,7 +126,7 @@ func (tx *Tx) Connect(p *Participant) error {
 			return err
 		}
 	} else if p.reserved {
-		if err := p.conn.Employ(tx.ctx, tx.poolClaim(), tx.GroupUnderWay()); err != nil {
+		if err := p.conn.Employ(tx.ctx, tx.poolClaim(), tx.Work().Group); err != nil {
 			return err
 		}
 	}
@@ -210,6 +213,7 @@ func (tx *Tx) Open(p *Participant) error {
 		tx.noteHeld(p.Store, p.conn)
 	} else if !p.begun {
 		p.conn.QueueSilent(&wire.Query{SQL: tx.Begin})
+		p.heard = heardOf{tx.View, p.Store.Last()}
 	}
 	if tx.QueueOwed(p, snapshot); !p.begun {
 		p.begun, p.reserved = true, false

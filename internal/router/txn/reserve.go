@@ -13,7 +13,7 @@ import (
 
 // Reserve gives a participant a connection on which the transaction's BEGIN has run.
 func (tx *Tx) Reserve(p *Participant, conn *pool.Conn, began time.Time) {
-	p.conn, p.progress = conn, progress{reserved: true, began: began, opened: 1, stamp: conn.Stamp, owed: p.owed}
+	p.conn, p.progress = conn, progress{reserved: true, began: began, heard: heardOf{tx.View, p.Store.Last()}, opened: 1, stamp: conn.Stamp, owed: p.owed}
 }
 
 // Reserved says whether it still is.

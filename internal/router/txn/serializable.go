@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"cleave/internal/pg/sqlstate"
+	"cleave/internal/pg/unsupported"
 	"cleave/internal/pg/wire"
 	"cleave/internal/sql/analyze"
 	"cleave/internal/sql/catalog"
@@ -114,6 +115,10 @@ func (tx *Tx) keepToOneStore(plan *analyze.Plan, homes []*store.Store) error {
 	p := tx.Participant(homes[0])
 	usesTables := len(plan.Reads)+len(plan.Writes)+len(plan.Locks) > 0 || plan.Opaque ||
 		plan.LargeObjects && plan.SystemCatalog // unlike a logical message
+	if usesTables && len(homes) == 1 && tx.reach.onlyPrepared && tx.SerialAt != p.Store {
+		tx.cluster.farReaching.Add(tx.reach.opening.Shape, struct{}{})
+		return ErrMomentGone
+	}
 	if len(homes) > 1 || usesTables && tx.SerialAt != nil && tx.SerialAt != p.Store {
 		other := tx.SerialAt
 		if len(homes) > 1 {
@@ -122,7 +127,7 @@ func (tx *Tx) keepToOneStore(plan *analyze.Plan, homes []*store.Store) error {
 		return errTwoStores(other, p.Store)
 	}
 	if usesTables {
-		tx.SerialAt = p.Store
+		tx.SerialAt, tx.reach.onlyPrepared = p.Store, false
 	}
 	read := plan.Reads
 	if plan.Opaque || plan.Unknown {
@@ -146,7 +151,7 @@ func (tx *Tx) keepToOneStore(plan *analyze.Plan, homes []*store.Store) error {
 }
 
 func errTwoStores(one, other *store.Store) error {
-	e := sqlstate.Errorf(sqlstate.Unsupported, "a SERIALIZABLE transaction cannot use both store %s and store %s", one.Name, other.Name)
+	e := unsupported.Serializable.Errorf("a SERIALIZABLE transaction cannot use both store %s and store %s", one.Name, other.Name)
 	e.Hint = "Keep its tables in one store, or use REPEATABLE READ with row locks."
 	return e
 }

@@ -5,7 +5,7 @@ import (
 	"context"
 	"slices"
 
-	"cleave/internal/pg/sqlstate"
+	"cleave/internal/pg/unsupported"
 	"cleave/internal/sql/analyze"
 	"cleave/internal/sql/catalog"
 	"cleave/internal/store"
@@ -21,6 +21,7 @@ const farReachingShapes = 1024
 // reach is what a SERIALIZABLE transaction's snapshots were taken for, and what has been seen of them.
 type reach struct {
 	opening       *analyze.Plan // the statement that took them, unless the router's own query did
+	onlyPrepared  bool          // that statement was only prepared or bound, and no table has been used since
 	deferred      bool          // it is READ ONLY DEFERRABLE, and so can take no cut
 	shownSnapshot bool
 	sameSchema    bool // the first store's snapshot, though later, shows no later schema
@@ -70,7 +71,7 @@ func (tx *Tx) requireMomentOfTables(p *Participant) error {
 	case tx.Alone || p.Store == tx.SerialAt || p.onCut:
 		return nil
 	case tx.reach.deferred:
-		e := sqlstate.Errorf(sqlstate.Unsupported, "a DEFERRABLE transaction cannot see one moment in store %s and in another", p.Store.Name)
+		e := unsupported.Serializable.Errorf("a DEFERRABLE transaction cannot see one moment in store %s and in another", p.Store.Name)
 		e.Hint = "Leave DEFERRABLE out."
 		return e
 	case !p.apart && !p.missed && tx.reach.opening != nil:

@@ -17,6 +17,7 @@ import (
 
 	lru "github.com/hashicorp/golang-lru/v2"
 
+	"cleave/internal/base/rpc"
 	"cleave/internal/commit/barrier"
 	"cleave/internal/commit/cut"
 	"cleave/internal/commit/receipt"
@@ -24,6 +25,7 @@ import (
 	"cleave/internal/cross/oidmap"
 	"cleave/internal/pg/wire"
 	"cleave/internal/router/view"
+	"cleave/internal/sql/analyze"
 	"cleave/internal/sql/catalog"
 	"cleave/internal/store"
 	"cleave/internal/store/pool"
@@ -42,6 +44,7 @@ type Cluster struct {
 	marker    *xact.Marker
 	cutter    *cut.Cutter
 	ceilings  store.ByStore[ceilings]
+	keeper    atomic.Pointer[rpc.Client] // see ShareDraws
 	token     func() string
 
 	farReaching *lru.Cache[string, struct{}] // see storesInReach
@@ -63,7 +66,7 @@ func NewCluster(life context.Context, tracker *view.Tracker, pools *pool.Pools, 
 	}
 	c.farReaching, _ = lru.New[string, struct{}](farReachingShapes)
 	c.cutter = cut.New(stores, c.barrier)
-	c.ceilings.Init = func(at *store.Store, of *ceilings) { of.init(at, token) }
+	c.ceilings.Init = func(at *store.Store, of *ceilings) { of.init(at, token, &c.keeper) }
 	return c
 }
 
@@ -101,6 +104,8 @@ type Session interface {
 	Importer() (Importer, bool)
 	// Adopted is told of a connection that was lent to that Importer, and says whether it still suits the session.
 	Adopted(Importer, *pool.Conn) bool
+	// Spares says whether a version of the schema has left alone all that a plan reaches.
+	Spares(version int64, plan *analyze.Plan) bool
 	// Dropped says that a participant has been rolled back, to begin again.
 	Dropped(*Participant)
 }
@@ -131,8 +136,9 @@ type Tx struct {
 // Traits are what a transaction has been found to be like. Forget clears them.
 type Traits struct {
 	Started   time.Time
-	Alone     bool   // it is one statement
-	Begin     string // the statement that starts it in a store
+	Alone     bool          // it is one statement
+	Statement *analyze.Plan // the last to have begun
+	Begin     string        // the statement that starts it in a store
 	Isolation string
 	Queried   bool         // a statement has taken a snapshot
 	Frozen    *view.View   // the view when its snapshots were taken, unless it is READ COMMITTED

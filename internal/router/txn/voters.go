@@ -29,6 +29,7 @@ type Effects struct {
 
 	written     []*catalog.Relation        // those of Wrote that a plan has shown, as they were named then
 	planned     int64                      // the version of the catalog when it ran its first statement
+	plans       []*analyze.Plan            // that it has run, unless there are over maxPlans
 	serialReads map[*catalog.Relation]bool // what it has read under SERIALIZABLE
 
 	declared bool     // it has run DECLARE ... WITH HOLD
@@ -38,6 +39,8 @@ type Effects struct {
 	holds    bool     // its commit runs a cursor WITH HOLD
 	consults []string // the tables that its deferred checks and triggers may read, or store.AllTables
 }
+
+const maxPlans = 32
 
 // NoteWrite records that it may have changed a table.
 func (p *Participant) NoteWrite(table string) {
@@ -67,6 +70,9 @@ func with(tables []string, table string) []string {
 // NoteUse records what a statement may do to a participant.
 func (tx *Tx) NoteUse(p *Participant, plan *analyze.Plan) {
 	p.planned, p.DrewNothing = cmp.Or(p.planned, tx.View.Catalog.Version), false
+	if len(p.plans) <= maxPlans && !slices.Contains(p.plans, plan) {
+		p.plans = append(p.plans, plan)
+	}
 	if tx.NoteReads(plan); plan.Opaque || len(plan.Reads) > 0 {
 		tx.NoteRead(p.Store)
 	}

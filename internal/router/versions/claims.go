@@ -1,7 +1,7 @@
 // Package versions keeps apart the uses of a table's xmin that cannot both be right.
 //
 // A batch is one transaction, so its rows share an xmin, which shows to whoever compares them. And outside the first store, a row's xmin
-// is not the id that its transaction was given. So the first use of a table claims it, in its store and for good, and the other is not allowed.
+// is not the id that its transaction was given. Nor is it under a savepoint of the router's. So the first use of a table claims it, in its store and for good, and the other is not allowed.
 package versions
 
 import (
@@ -17,6 +17,7 @@ import (
 // Use is something that is done to a table, and that excludes its rival.
 type Use struct {
 	name, rival string
+	elder       string // a rival's claim from before the pair was known
 	writes      bool
 	once        bool
 }
@@ -27,13 +28,16 @@ func (u Use) Once(once bool) Use {
 	return u
 }
 
-// The two pairs of rivals.
+// The pairs of rivals.
 var (
 	Seen    = Use{name: "seen", rival: "batched"} // a statement reads xmin
 	Batched = Use{name: "batched", rival: "seen", writes: true}
 
 	Read       = Use{name: "read", rival: "identified"}               // a statement reads xmin outside the first store
 	Identified = Use{name: "identified", rival: "read", writes: true} // a client is told the id of a transaction that writes there
+
+	Compared = Use{name: "compared", rival: "nested"}                              // as Seen
+	Nested   = Use{name: "nested", rival: "compared", elder: "seen", writes: true} // a write runs under a savepoint that its client has not made
 )
 
 // Claims remembers the outcome of a router's claims, which never changes.
@@ -58,6 +62,9 @@ type right struct {
 // Exempts says whether the cluster file allows a table every use.
 func (c *Claims) Exempts(table *catalog.Relation) bool { return table.Matches(c.Declared) }
 
+const claimSQL = `SELECT CASE WHEN $4 OR NOT EXISTS (SELECT FROM cleave.xmin_claims WHERE relation = to_regclass($1) AND use = $5)
+	THEN cleave.claim_xmin($1, $2, $3, $4) ELSE false END`
+
 // Claim says whether a table may be used so in a store. An exempt table's writers leave their claim all the same, since the cluster file may change.
 func (c *Claims) Claim(ctx context.Context, at *store.Store, table *catalog.Relation, use Use) (bool, error) {
 	key := claim{at, table.Root.OID, use}
@@ -78,7 +85,7 @@ func (c *Claims) Claim(ctx context.Context, at *store.Store, table *catalog.Rela
 			err = db.QueryRow(ctx, `SELECT NOT EXISTS (SELECT FROM cleave.xmin_claims WHERE relation = to_regclass($1) AND use = $2)`, table.Root.Qualified, use.rival).Scan(&granted)
 			return granted, err
 		}
-		err = db.QueryRow(ctx, `SELECT cleave.claim_xmin($1, $2, $3, $4)`, table.Root.Qualified, use.name, use.rival, exempt).Scan(&granted)
+		err = db.QueryRow(ctx, claimSQL, table.Root.Qualified, use.name, use.rival, exempt, use.elder).Scan(&granted)
 		return granted, err
 	}
 	if use.once {

@@ -14,12 +14,20 @@ import (
 
 	"cleave/internal/base/sleep"
 	"cleave/internal/sql/catalog"
+	"cleave/internal/store"
 )
 
-// sharedCatalog returns a catalog of at least the wanted version. Every router asks at the same moment, and the
+var formatTag = fmt.Sprint("format ", store.Format)
+
+// sharedCatalog returns a catalog of at least the grant's version. Every router asks at the same moment, and the
 // query is costly, so one runs it and leaves a copy in the store for the rest. It has only what has changed since
 // that router's earlier catalog, so one that is further behind runs the query too.
-func sharedCatalog(ctx context.Context, db *pgxpool.Pool, wanted int64, earlier *catalog.Catalog) (*catalog.Catalog, error) {
+func sharedCatalog(ctx context.Context, g *store.Grant, earlier *catalog.Catalog) (*catalog.Catalog, error) {
+	db, wanted := g.Pool, g.State.Catalog
+	if g.State.Upgrading { // the copy is the older routers'
+		_, loaded, err := load(ctx, db, earlier)
+		return loaded, err
+	}
 	for pause := 5 * time.Millisecond; ; pause = min(2*pause, 50*time.Millisecond) {
 		var packed []byte
 		var claimed bool
@@ -39,18 +47,23 @@ func sharedCatalog(ctx context.Context, db *pgxpool.Pool, wanted int64, earlier 
 	}
 }
 
-func loadAndShare(ctx context.Context, db *pgxpool.Pool, earlier *catalog.Catalog) (*catalog.Catalog, error) {
-	var text []byte
+func load(ctx context.Context, db *pgxpool.Pool, earlier *catalog.Catalog) (text []byte, _ *catalog.Catalog, _ error) {
 	if err := db.QueryRow(ctx, catalog.LoadSQL, "", earlier.Stamps()).Scan(&text); err != nil {
-		return nil, fmt.Errorf("load the catalog: %w", err)
+		return nil, nil, fmt.Errorf("load the catalog: %w", err)
 	}
 	loaded, err := catalog.Decode(text, earlier)
+	return text, loaded, err
+}
+
+func loadAndShare(ctx context.Context, db *pgxpool.Pool, earlier *catalog.Catalog) (*catalog.Catalog, error) {
+	text, loaded, err := load(ctx, db, earlier)
 	if err != nil {
 		return nil, err
 	}
 	var packed bytes.Buffer
 	zip, _ := gzip.NewWriterLevel(&packed, gzip.BestSpeed) // fails only for an invalid level
-	_, _ = zip.Write(text)                                 // a buffer takes everything
+	zip.Comment = formatTag
+	_, _ = zip.Write(text) // a buffer takes everything
 	_ = zip.Close()
 	_, err = db.Exec(ctx, `UPDATE cleave.catalog_copy SET at = now(), version = $1, packed = $2 WHERE coalesce(version < $1, true)`,
 		loaded.Version, packed.Bytes())
@@ -64,6 +77,9 @@ func unpack(packed []byte, earlier *catalog.Catalog) (*catalog.Catalog, error) {
 	zip, err := gzip.NewReader(bytes.NewReader(packed))
 	if err != nil {
 		return nil, err
+	}
+	if zip.Comment != formatTag {
+		return nil, catalog.ErrIncomplete
 	}
 	text, err := io.ReadAll(zip)
 	if err != nil {

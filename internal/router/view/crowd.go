@@ -19,7 +19,7 @@ const (
 	longWait    = 250 * time.Millisecond // a hold cannot wait for that and for the rest of the transaction
 	crowdGap    = time.Second            // without the end of a long wait, the crowd has gone, or is behind one slow client
 	refusalLife = 5 * time.Second        // for this long after the queue has refused someone, a crowd counts at once
-	crowdAge    = 10 * time.Second       // any other must have stood this long
+	crowdAge    = 5 * time.Second        // any other must have stood this long since the flip was asked for; see hot.Entrance
 	reportEvery = fence.CrowdLife / 4
 )
 
@@ -79,6 +79,9 @@ func (t *Tracker) tendCrowds(ctx context.Context) {
 	defer all.mu.Unlock()
 	for group, c := range all.byGroup {
 		place := v.Place(group)
+		if !place.Imminent || !all.hasLongWait(group, now) { // a flip could pass it now
+			c.first = now
+		}
 		if !c.stands(now) || place.Store == nil {
 			continue
 		}
@@ -95,6 +98,15 @@ func (t *Tracker) tendCrowds(ctx context.Context) {
 			}
 		}
 	}
+}
+
+func (all *crowds) hasLongWait(group int, now time.Time) bool {
+	for w := range all.waits {
+		if now.Sub(w.since) >= longWait && slices.Contains(w.groups, group) {
+			return true
+		}
+	}
+	return false
 }
 
 func reportCrowd(ctx context.Context, at *store.Store, group int) {

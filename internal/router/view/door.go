@@ -170,7 +170,8 @@ func (t *Tracker) rescueFlips(ctx context.Context) {
 	closed := map[int]closure{}
 	for t.Stores.Tick(ctx, timing.RescueEvery) {
 		t.tendCrowds(ctx)
-		for group, p := range t.Latest().places {
+		v := t.Latest()
+		for group, p := range v.places {
 			c, known := closed[group]
 			switch {
 			case p.Open || p.Store == nil:
@@ -191,6 +192,12 @@ func (t *Tracker) rescueFlips(ctx context.Context) {
 						slog.Warn("cannot yet settle a stuck flip", "group", group, "error", err)
 					}
 				}()
+			}
+		}
+		if len(closed) == 0 && !v.AnyMoving() { // waking is most of what a quiet router costs
+			select {
+			case <-v.replaced:
+			case <-ctx.Done():
 			}
 		}
 	}

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"cleave/internal/base/config"
+	"cleave/internal/base/shortcut"
 	"cleave/internal/sql/analyze"
 	"cleave/internal/sql/catalog"
 	"cleave/internal/sql/dialect"
@@ -207,13 +208,18 @@ func (t *Tracker) loadCatalog(ctx context.Context) error {
 	if err := dialect.Learn(ctx, g.Pool); err != nil {
 		return err
 	}
-	loaded, err := sharedCatalog(ctx, g.Pool, g.State.Catalog, t.Latest().Catalog)
+	loaded, err := sharedCatalog(ctx, g, t.Latest().Catalog)
 	if err != nil {
 		return err
 	}
+	analyzer := analyze.NewCache(loaded)
+	off, _ := shortcut.Off(nil) // each login reports a mistake
+	if earlier := t.Latest().Analyzer; earlier != nil && !off.Has(shortcut.LastingPlans) {
+		analyzer = earlier.Next(loaded)
+	}
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	t.catalog, t.analyzer = loaded, analyze.NewCache(loaded)
+	t.catalog, t.analyzer = loaded, analyzer
 	t.publish()
 	t.compareCatalogs()
 	first.Kick()
