@@ -37,7 +37,7 @@ func (m *move) checkBonds() {
 				f.Detail += fmt.Sprintf(" A router cannot run it across stores: %v.", err)
 			} else {
 				f.Verdict, f.Action = Costs, ""
-				f.Detail = fmt.Sprintf("It uses %s, so routers run it a statement at a time. Each takes up to two round trips, and no batch takes it.", m.where(b.tables))
+				f.Detail = fmt.Sprintf("It uses %s, so routers run it a statement at a time. Each takes up to two round trips.", m.where(b.tables))
 			}
 		}
 		m.add(f)
@@ -63,7 +63,7 @@ func (s *schema) bonds() (bonds []bond) {
 	}
 	for _, f := range s.routines() {
 		bonds = append(bonds, bond{"function", signature(f), tablesOf(s.analyzer.Routine(f, s.path)), "split it into a function for each store, or drop it if it is unused",
-			func(survey *routine.Survey) error { return survey.Function(f, s.path) }})
+			func(survey *routine.Survey) error { return s.functionObstacle(survey, f) }})
 	}
 	return slices.DeleteFunc(bonds, func(b bond) bool { return len(b.tables) < 2 })
 }

@@ -137,9 +137,10 @@ func loadCatalog(ctx context.Context, stores *store.Set) (*catalog.Catalog, erro
 // schema is a catalog of check's own, in which the keys that would join two stores have stand-ins already.
 type schema struct {
 	*catalog.Catalog
-	analyzer *analyze.Cache
-	path     []string // for functions that set none: the database's, and then every other schema
-	byName   map[string]*catalog.Relation
+	analyzer  *analyze.Cache
+	path      []string          // for functions that set none: the database's, and then every other schema
+	strangers map[string]string // see routine.Survey
+	byName    map[string]*catalog.Relation
 }
 
 func newSchema(ctx context.Context, stores *store.Set, c *catalog.Catalog, separated func(*catalog.ForeignKey) bool) (*schema, error) {
@@ -149,6 +150,9 @@ func newSchema(ctx context.Context, stores *store.Set, c *catalog.Catalog, separ
 	}
 	s := &schema{Catalog: c, byName: map[string]*catalog.Relation{}}
 	if err := db.QueryRow(ctx, `SELECT array_remove(current_schemas(false), 'cleave')::text[]`).Scan(&s.path); err != nil {
+		return nil, err
+	}
+	if err := db.QueryRow(ctx, strangersSQL).Scan(&s.strangers); err != nil {
 		return nil, err
 	}
 	for _, r := range c.Relations {

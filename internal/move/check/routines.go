@@ -14,7 +14,7 @@ import (
 // survey asks whether routers could run stored code across the stores, after the move.
 func (m *move) survey() *routine.Survey {
 	return &routine.Survey{
-		Cache: m.analyzer,
+		Cache: m.analyzer, Strangers: m.strangers,
 		Apart: func(tables []*catalog.Relation) bool { return len(m.storesOf(tables)) > 1 },
 		Refusal: func(cache *analyze.Cache, s analyze.Statement) error {
 			if why := m.refusalBy(cache, s); why != "" {
@@ -29,7 +29,7 @@ func (m *move) survey() *routine.Survey {
 func (m *move) routersRun(f *catalog.Function) bool {
 	survey := m.survey()
 	if f.Result != "trigger" {
-		return survey.Apart(tablesOf(m.analyzer.Routine(f, m.path))) && survey.Function(f, m.path) == nil
+		return survey.Apart(tablesOf(m.analyzer.Routine(f, m.path))) && m.functionObstacle(survey, f) == nil
 	}
 	return !slices.ContainsFunc(m.Relations, func(table *catalog.Relation) bool {
 		return slices.ContainsFunc(table.Triggers, func(t *catalog.Trigger) bool {
@@ -38,10 +38,25 @@ func (m *move) routersRun(f *catalog.Function) bool {
 	})
 }
 
+// strangersSQL is for routine.Survey. A role with no right to call or fire a function cannot be told from one that has a way to.
+const strangersSQL = `SELECT coalesce(json_object_agg(owner.rolname, login.rolname), '{}') FROM pg_roles owner, pg_roles login
+	WHERE owner.oid IN (SELECT proowner FROM pg_proc WHERE prosecdef) AND login.rolcanlogin AND has_database_privilege(login.oid, current_database(), 'CONNECT')
+		AND NOT pg_has_role(login.oid, owner.oid, ` + routine.MayTake + `)`
+
+// functionObstacle is for a function that is no trigger's.
+func (s *schema) functionObstacle(survey *routine.Survey, f *catalog.Function) error {
+	for _, r := range s.Relations {
+		if slices.Contains(r.Query.Functions, f) {
+			return fmt.Errorf("view %s calls it", r)
+		}
+	}
+	return survey.Function(f, s.path)
+}
+
 // triggerObstacle tries each kind of write that fires a trigger.
 func (s *schema) triggerObstacle(survey *routine.Survey, table *catalog.Relation, t *catalog.Trigger) error {
-	if t.Before || t.Instead || t.Deferrable || t.Events&catalog.Truncate != 0 {
-		return errors.New("it is no AFTER trigger, or is deferrable or for TRUNCATE")
+	if t.Before && !t.Row || t.Instead || t.Deferrable || t.Events&catalog.Truncate != 0 {
+		return errors.New("it is deferrable, or is fired BEFORE a statement, INSTEAD OF a write or by TRUNCATE")
 	}
 	writes := []write{{table, t.Events}}
 	for i := 0; i < len(writes); i++ { // it grows
@@ -80,7 +95,7 @@ type write struct {
 func (w write) statements() (all []string) {
 	var sets []string
 	for _, c := range w.table.Columns {
-		sets = append(sets, c.Quoted+" = DEFAULT")
+		sets = append(sets, c.Quoted+" = "+c.Quoted)
 	}
 	if w.events&catalog.Insert != 0 {
 		all = append(all, "INSERT INTO "+w.table.Qualified+" DEFAULT VALUES")

@@ -31,7 +31,7 @@ const spentPatience = time.Second
 
 // dropSpentGuards starts to wait for their readers, so that later ones do not count. It returns the rest of that wait.
 func dropSpentGuards(ctx context.Context, s *store.Store) (finish func() error) {
-	ctx, cancel := context.WithCancel(fence.OnWait(ctx, func(string) {}))
+	ctx, cancel := context.WithCancel(fence.OnWait(ctx, func(string) func() { return nil }))
 	dropped := make(chan error, 1)
 	go func() {
 		defer cancel()

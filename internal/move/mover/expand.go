@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 
@@ -67,14 +68,29 @@ func (w *worker) expand(ctx context.Context, job Job, from, to *store.Store) err
 		{"mirrored", "declaring the group in " + to.Name, func() error { return w.mirror(ctx, to) }},
 		{"paired", "guarding the tables in " + to.Name, func() error { return pair(ctx, id, to, store.Follower, from.Name, asked) }},
 		{"compared", "comparing the schemas", func() error { return seed.CompareGroup(ctx, w.stores, id, from, to) }},
-		{"captured", "capturing changes, and standing in for foreign keys", func() error {
-			both, ctx := errgroup.WithContext(ctx) // each spends its time waiting out writers
-			both.Go(func() error { return foreignkey.StandIn(ctx, w.stores, id) })
-			both.Go(func() error { return awaitKeyLocks(ctx, id, from) })
-			both.Go(func() error { return replicate.Install(ctx, id, from, to) })
-			return both.Wait()
-		}},
+		{"captured", "capturing changes, and standing in for foreign keys", func() error { return w.capture(ctx, id, from, to) }},
 	})
+}
+
+// headStart is how long the stand-ins wait for the capture. Beyond that, both are most likely waiting out writers, and can do so together.
+const headStart = 500 * time.Millisecond
+
+// capture keeps apart the guards, the capture and the keys' new catalog, each of which drops a busy store's plans.
+func (w *worker) capture(ctx context.Context, id int, from, to *store.Store) error {
+	rest(ctx, from)
+	all, ctx := errgroup.WithContext(ctx)
+	installing, installed := context.WithCancel(ctx)
+	all.Go(func() error { return awaitKeyLocks(ctx, id, from) })
+	all.Go(func() error {
+		defer installed()
+		return replicate.Install(ctx, id, from, to)
+	})
+	all.Go(func() error {
+		sleep.For(installing, headStart)
+		rest(ctx, from)
+		return foreignkey.StandIn(ctx, w.stores, id)
+	})
+	return all.Wait()
 }
 
 func awaitKeyLocks(ctx context.Context, id int, s *store.Store) error {
@@ -83,6 +99,12 @@ func awaitKeyLocks(ctx context.Context, id int, s *store.Store) error {
 		return err
 	}
 	return fence.AwaitKeyLocks(ctx, db, id)
+}
+
+func rest(ctx context.Context, s *store.Store) {
+	if g := s.Last(); g.Valid() {
+		fence.Rest(ctx, g.Pool)
+	}
 }
 
 // step is one part of setting up or retiring a move.

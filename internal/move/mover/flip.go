@@ -67,6 +67,9 @@ func (l *leg) guardDirectReads(ctx context.Context) error {
 		if err != nil {
 			return err
 		}
+		if s == l.follower { // where the relay is starting
+			rest(ctx, s)
+		}
 	}
 	return nil
 }
@@ -156,6 +159,9 @@ func (l *leg) readyFollower(ctx context.Context) error {
 		return &cutover.RefusalError{Err: fmt.Errorf("the move is paused; run `cleave resume %s` first", l.name)}
 	case !job.Verdict.Equal:
 		return errDiffer(l.name)
+	}
+	if err := seed.CarryClaims(ctx, l.id, l.owner, l.follower); err != nil {
+		return err
 	}
 	l.say("warming " + l.follower.Name)
 	return seed.Warm(ctx, l.id, l.owner, l.follower)

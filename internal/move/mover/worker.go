@@ -7,6 +7,7 @@ import (
 	"log/slog"
 	"math"
 	"reflect"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -48,6 +49,7 @@ type worker struct {
 	job     control.Record[Job]
 	changed chan struct{} // closed and replaced by each new revision of the job
 	detail  string
+	waits   []*string // for locks; the last is shown in the detail's place
 	aside   string
 	stream  *replicate.Stream
 	flip    cutover.Flip // of the pending request, as far as this mover made it
@@ -66,7 +68,7 @@ func (w *worker) work(ctx context.Context) {
 			last, w.stageBegan, failures = job, time.Now(), replicate.Streak{}
 		}
 		stage, stop := w.while(ctx, job.sameStage)
-		err := w.runStage(fence.OnWait(stage, w.say), job)
+		err := w.runStage(fence.OnWait(stage, w.sayWait), job)
 		if stage.Err() != nil {
 			err = nil
 		}
@@ -235,6 +237,18 @@ func (w *worker) say(detail string) {
 	w.detail = detail
 }
 
+// sayWait shows a wait until it is over.
+func (w *worker) sayWait(what string) (over func()) {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	w.waits = append(w.waits, &what)
+	return func() {
+		w.mu.Lock()
+		defer w.mu.Unlock()
+		w.waits = slices.DeleteFunc(w.waits, func(other *string) bool { return other == &what })
+	}
+}
+
 func (w *worker) report(ctx context.Context) {
 	defer lagSeconds.DeleteLabelValues(w.name)
 	for ctx.Err() == nil {
@@ -272,6 +286,9 @@ func (w *worker) progress() Progress {
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	p := Progress{Serial: w.job.Value.Serial, At: time.Now(), Mover: w.mover, Detail: w.detail}
+	if len(w.waits) > 0 {
+		p.Detail = *w.waits[len(w.waits)-1]
+	}
 	p.FlipSerial, p.Dragged = w.job.Value.Flip.Serial, w.flip.Dragged
 	if w.stream == nil {
 		return p
@@ -294,8 +311,8 @@ func (w *worker) progress() Progress {
 		p.Detail = problem
 	case s.Paused:
 		p.Detail = "paused; `cleave resume " + w.name + "` goes on"
-	case s.Indexing && !s.Copied:
-		p.Detail = "building indexes"
+	case s.Step != "" && !s.Copied && (s.Step == replicate.Indexing || w.job.Value.Verdict == nil):
+		p.Detail = string(s.Step)
 	case !s.Copied && !s.MeasuredAt.IsZero() && w.job.Value.Verdict != nil:
 		p.Detail = "copying a table again; a flip or a reversal waits for that"
 	case s.Backlog && p.Detail == "":

@@ -110,6 +110,7 @@ func (s *session) backfill() error {
 		}
 	}
 	s.meter.noteCopyProblem(s.group, nil)
+	defer s.meter.enter(Rereading)()
 	for {
 		if loads, err = s.queryLoads(s.to.pool); err != nil || len(loads) == 0 || len(slices.DeleteFunc(loads, replaying)) > 0 {
 			return err // a new load comes with a wake
@@ -153,7 +154,7 @@ func (s *session) copyTable(relation uint32) error {
 			return nil
 		}
 		if s.holds(loads[i]) {
-			if err := s.throttle.awaitResume(s.ctx); err != nil {
+			if err := s.throttle.await(s.ctx, func() bool { return !s.throttle.paused || s.isAwaited(loads[i]) }); err != nil {
 				return err
 			}
 			continue
@@ -179,8 +180,13 @@ func (s *session) copyTable(relation uint32) error {
 	}
 }
 
-// holds says that the operator has paused a load. A drain may be waiting for a backlog.
-func (st *Stream) holds(l *load) bool { return st.throttle.isPaused() && !l.isBacklog() }
+// holds says that the operator has paused a load.
+func (st *Stream) holds(l *load) bool { return st.throttle.isPaused() && !st.isAwaited(l) }
+
+// isAwaited says that the load is a backlog, and that something which works in spite of a pause waits for it.
+func (st *Stream) isAwaited(l *load) bool {
+	return l.isBacklog() && st.drains.Load()+st.verifications.Load() > 0
+}
 
 func (s *session) startAgain(_ *table, l *load) error {
 	return s.write(fmt.Sprintf(`UPDATE cleave.loads SET generation = DEFAULT, phase = DEFAULT WHERE relation = %d AND generation = %d; `,
@@ -219,7 +225,13 @@ func (s *session) copyRows(t *table, l *load) error {
 		return err
 	}
 	s.options.at("backfill/rows-copied")
-	return s.writeStep(l, t.openTarget()+s.inserting(t, t.settleUnindexed(s.throttle.width()-1))+l.set(`phase = '`+phaseIndexes+`'`))
+	defer s.meter.enter(Deleting)()
+	if t.keyless() {
+		if err := s.tallyMost(t, l, t.openTarget()+l.require()); err != nil {
+			return err
+		}
+	}
+	return s.writeStep(l, t.openTarget()+s.inserting(t, t.settleUnindexed(s.throttle.idleWidth()-1))+l.set(`phase = '`+phaseIndexes+`'`))
 }
 
 // copyChunks cuts each chunk when its turn comes, to the size that the throttle then allows.
@@ -308,7 +320,7 @@ func (s *session) markIndexed(t *table) error {
 
 // finishTable builds the indexes and statistics, and hands the table to the relay.
 func (s *session) finishTable(t *table, l *load) error {
-	defer s.meter.indexing()()
+	defer s.meter.enter(Indexing)()
 	rows, _ := s.to.pool.Query(s.ctx, `SELECT i::text FROM cleave.suspended_indexes($1) i`, l.Relation)
 	indexes, err := pgx.CollectRows(rows, pgx.RowTo[string])
 	if err != nil {
@@ -320,7 +332,7 @@ func (s *session) finishTable(t *table, l *load) error {
 	var builds errgroup.Group
 	builds.SetLimit(s.options.Workers)
 	for _, index := range indexes {
-		builds.Go(func() error { return s.check(s.buildIndex(t, l, index)) })
+		builds.Go(func() error { return s.check(s.buildIndex(t, l, index, len(indexes))) })
 	}
 	if err := builds.Wait(); err != nil {
 		return err

@@ -165,3 +165,11 @@ func TestALimitOnRowsHoldsFromTheFirstChunk(t *testing.T) {
 	m.stream.SetLimit(0)
 	m.requireSame()
 }
+
+func TestIndexesAreBuiltInAServerWithNoWorkerProcesses(t *testing.T) {
+	t.Parallel()
+	target := pgtest.Start(t, "fsync=off", "max_worker_processes=0").DSN
+	m := newMoveOn(t, newDatabase(t, target), newDatabase(t, target), `CREATE TABLE t (k int PRIMARY KEY)`, `INSERT INTO t VALUES (1)`)
+	m.follow()
+	m.requireSame()
+}

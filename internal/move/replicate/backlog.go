@@ -19,6 +19,9 @@ const (
 	longSlice  = 1 << 15
 	shortSlice = 1 << 10 // where DDL has been met
 
+	// Windows that are merged as one, in about 200 MB. A key is deleted and read again for each that has it.
+	backlogWindows = 5
+
 	mostInTurn   = 1 << 20 // parked keys that the relay waits for
 	backlogKeys  = 50_000  // that one batch reads again
 	mostHalvings = 8       // of a slice that DDL keeps interrupting
@@ -88,8 +91,12 @@ func (b *batch) parkAsBacklog(p piece) error {
 // settleMost uses up what is parked, so that the relay waits only for the rest. Beyond the target's memory each key costs
 // reads of the disk, and one worker would be no faster than the writers. So it goes in parallel rounds, for as long as those shrink.
 func (s *session) settleMost(t *table, l *load) error {
-	if t.keyless() { // its changes cancel each other out, so they cannot be sliced
-		t = s.latest(t)
+	if t.keyless() {
+		if t = s.latest(t); !t.Constrained {
+			if err := s.tallyMost(t, l, l.openIndexed(t)); err != nil {
+				return err
+			}
+		}
 		return s.writeStep(l, l.openIndexed(t)+s.inserting(t, t.settle(true)))
 	}
 	for before := math.MaxInt; ; {
@@ -116,6 +123,23 @@ func (s *session) settleMost(t *table, l *load) error {
 		}
 		before = parked
 	}
+}
+
+// tallyMost uses up most of a keyless table's parked changes, if they are too many for one statement. Those of equal rows cancel each other out,
+// so they are sliced by the rows' hashes. Each slice may be of another version of the table, which a unique index could refuse.
+func (s *session) tallyMost(t *table, l *load, opening string) error {
+	var parked int64
+	if err := s.to.pool.QueryRow(s.ctx, `SELECT count(*) FROM cleave.parked WHERE relation = $1`, l.Relation).Scan(&parked); err != nil {
+		return err
+	}
+	for parts, part := parked/s.options.mostTallied+1, int64(1); part < parts; part++ {
+		which := fmt.Sprintf(`relation = %d AND (SELECT abs(hash_array(%s)::bigint) FROM (SELECT key::text[] AS f OFFSET 0) c) %% %d = %d`, l.Relation, t.parkedImage(), parts, part)
+		if err := s.writeStep(l, opening+s.inserting(t, t.settleSome(false, which))); err != nil {
+			return err
+		}
+		s.options.at("backlog/slice")
+	}
+	return nil
 }
 
 // settleSlice uses up the table's keys in some pages of cleave.parked. No key belongs to two of its parts.

@@ -175,3 +175,45 @@ func TestOnlyWhatHoldsOthersUpCancelsABuild(t *testing.T) {
 		}
 	}
 }
+
+// Writes go on between the slices, which therefore bring their rows to different versions.
+func TestAKeylessTableIsSettledInSlices(t *testing.T) {
+	for _, point := range []string{"backfill/chunk-read", "backfill/indexed"} {
+		t.Run(point, func(t *testing.T) {
+			m := newMove(t, `CREATE TABLE t (a int, b int); CREATE INDEX ON t (a)`, `INSERT INTO t SELECT i % 500, 0 FROM generate_series(1, 1000) i`)
+			m.options.mostTallied = 300
+			reach, resume := m.stallAt(point)
+			m.install()
+			m.run()
+			reach()
+			m.write(`UPDATE t SET b = 1`, `INSERT INTO t SELECT i, 2 FROM generate_series(1, 500) i`, `DELETE FROM t WHERE a % 3 = 0`)
+			require.ErrorIs(t, m.stream.Drain(t.Context()), ErrCopying)
+			reach, resumeSlices := m.stallAt("backlog/slice")
+			resume()
+			reach()
+			m.write(`UPDATE t SET b = b + 1 WHERE a % 2 = 0`)
+			require.ErrorIs(t, m.stream.Drain(t.Context()), ErrCopying)
+			resumeSlices()
+			m.requireSame()
+		})
+	}
+}
+
+func TestAPauseHoldsABacklogUntilADrainWaitsForIt(t *testing.T) {
+	m := newMove(t, stockSchema, stockRows)
+	m.options.mostEntries = 5000
+	m.follow()
+	m.pileUp(5001, 10_000)
+	reach, resume := m.stallAt("relay/outbox-read")
+	m.stream.SetPaused(false)
+	reach()
+	m.stream.SetPaused(true)
+	resume()
+	m.await("the backlog", func() bool { return m.stream.Progress().Backlog })
+	conn := m.system(m.follower)
+	for range 10 {
+		time.Sleep(batchEvery / 2)
+		require.Zero(t, m.number(conn, `SELECT count(*) FROM cleave.missing`))
+	}
+	m.requireSame()
+}

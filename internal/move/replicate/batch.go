@@ -237,7 +237,7 @@ func (b *batch) replay() error {
 		var taken int
 		from := l.replayed
 		if err := b.to.lead.QueryRow(b.ctx, `
-			SELECT array_agg(DISTINCT key), count(*), coalesce(max(n), 0)
+			SELECT array_agg(key), count(*), coalesce(max(n), 0)
 			FROM (SELECT key, n FROM cleave.missing WHERE relation = $1 AND n > $2 ORDER BY n LIMIT $3) slice`,
 			l.Relation, from, budget).Scan(&keys, &taken, &l.replayed); err != nil {
 			return err
@@ -252,6 +252,8 @@ func (b *batch) replay() error {
 			b.throttle.spend(taken)
 		}
 		b.replayed += taken
+		sortKeys(keys)
+		keys = slices.Compact(keys)
 		for some := range slices.Chunk(keys, len(keys)/b.width+1) {
 			if err := b.replace(piece{table: t, keys: some}); err != nil {
 				return err

@@ -11,6 +11,9 @@ import (
 // A large index takes hours, and needs nothing of the source. So it has a session of its own, in the target alone, which outlasts
 // the source's failover. It writes no row, and so needs no term: it commits if its load has not started again.
 
+// sortMegabytes lets a process sort 300 million narrow keys in one pass.
+const sortMegabytes = 64
+
 // builder is the build of one large index.
 type builder struct {
 	backend uint32
@@ -70,8 +73,9 @@ func (b *builder) await(ctx context.Context) error {
 	}
 }
 
-// buildIndex takes its turn, unless the index is large and its machine has no clients to disturb, and the operator has set no limit.
-func (s *session) buildIndex(t *table, l *load, index string) error {
+// buildIndex builds one of a table's indexes, of which so many are due. It takes its turn, unless the index is large and its machine has no clients
+// to disturb, and the operator has set no limit.
+func (s *session) buildIndex(t *table, l *load, index string, due int) error {
 	if earlier := s.builders.find(index); earlier != nil {
 		return earlier.await(s.ctx)
 	}
@@ -93,18 +97,27 @@ func (s *session) buildIndex(t *table, l *load, index string) error {
 	}
 	defer s.builds.Release(places)
 	large := bytes > s.options.chunkBytes
-	spared := large && s.from.host != s.to.host && s.throttle.rowsPerSecond() == 0 && !hasClients(s.ctx, s.target.Last())
+	unused := large && s.throttle.rowsPerSecond() == 0 && !hasClients(s.ctx, s.target.Last())
+	spared := unused && s.from.host != s.to.host
 	done, err := s.throttle.admitUnless(s.ctx, spared)
 	if err != nil {
 		return err
 	}
 	defer done(0)
-	width := s.throttle.width()
+	width, idle := s.throttle.width(), s.throttle.idleWidth()
 	if spared {
-		width = s.options.Workers
+		width, idle = s.options.Workers, s.options.Workers
+	}
+	processes, together := (width+1)/2, min(due, width)
+	if unused { // helpers add no writes, and each chunk that there is room for stands for two cores
+		processes = min(max(2*idle/together, 1), idle)
 	}
 	t = s.latest(t)
-	sql := fmt.Sprintf(`SET LOCAL max_parallel_maintenance_workers = %d; `, (width-1)/2) + t.take("SHARE") + patiently +
+	// A build that found the server's workers all taken would be the last to end, by far.
+	sql := fmt.Sprintf(`SELECT set_config('max_parallel_maintenance_workers', least(%d, ceil(least(current_setting('max_parallel_workers')::int,
+		greatest(current_setting('max_worker_processes')::int - 1, 0)) / %d.0))::text, true); SET LOCAL maintenance_work_mem = '%dMB'; `,
+		processes-1, together, max(processes, 4)*sortMegabytes) +
+		t.take("SHARE") + patiently +
 		fmt.Sprintf(`SELECT cleave.rebuild_index(%s); SELECT cleave.note_whole(%[1]s::regclass, NULL); `, literal.Text(index))
 	if !large {
 		return s.writeStep(l, sql)

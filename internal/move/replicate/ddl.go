@@ -5,7 +5,7 @@ import (
 
 	pg_query "github.com/pganalyze/pg_query_go/v6"
 
-	"cleave/internal/pg/sqlstate"
+	"cleave/internal/pg/unsupported"
 )
 
 // AllowsDDL says whether a statement is safe on a table that is moving or reversible, or on a type that one uses. It
@@ -15,7 +15,7 @@ func AllowsDDL(statement *pg_query.Node) error {
 	if what == "" {
 		return nil
 	}
-	err := sqlstate.Errorf(sqlstate.Unsupported, "cannot %s while the table is moving or its move can be reversed", what)
+	err := unsupported.Uncopied.Errorf("cannot %s while the table is moving or its move can be reversed", what)
 	err.Hint = instead + " Or wait until the move is finished."
 	return err
 }

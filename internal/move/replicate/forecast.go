@@ -11,20 +11,21 @@ import (
 	"cleave/internal/base/sleep"
 )
 
-// A move's steps are weighed against each other in rows of no width to copy. journal/pages-once.md has the measurements.
+// A move's steps are weighed against each other in rows of no width to copy. journal/big-table.md has the measurements.
 const (
-	bytesPerEffort = 150
-	indexEffort    = 0.7 // of one row in one index
-	verifyEffort   = 0.5 // over that of the copy
+	bytesPerCopy   = 150 // that count as one more row
+	bytesPerVerify = 250 // likewise
+	indexEffort    = 0.8 // of one row in one index, and of dealing with the rows that have changed
+	limitedEase    = readsPerCopy / 2
 
 	forecastAfter = 2 * time.Second
 )
 
 // forecast says how far the copy, its indexes and its verification have come together.
 type forecast struct {
-	copy, indexes float64 // the effort of all the group's rows, and of their indexes
-	unindexed     float64 // what is left of the second
-	verified      int64   // rows
+	copy, indexes, verify float64 // the effort of all the group's rows, of their indexes, and of comparing them
+	unindexed             float64 // what is left of the second
+	verified              int64   // rows
 
 	shares, fitting float64 // sums, over the copy, of the chunks that the governor let run and that the cores had room for
 	limited         bool    // by the operator, when rows were last copied
@@ -36,14 +37,14 @@ type forecast struct {
 // done is a part of the whole, given the part of the rows that are copied.
 func (f *forecast) done(copied float64, rows int64) float64 {
 	verified := min(float64(f.verified)/float64(max(rows, 1)), 1)
-	done, all := f.copy*verifyEffort*verified+f.indexes-f.unindexed, f.copy*verifyEffort+f.indexes
+	done, all := f.verify*verified+f.indexes-f.unindexed, f.verify+f.indexes
 	return (f.copy*copied + done/f.ease()) / max(f.copy+all/f.ease(), 1)
 }
 
 // ease is how much faster the later steps go. They write little, so whatever holds the copy back but the cores spares them in part.
 func (f *forecast) ease() float64 {
 	if f.limited {
-		return verifyEffort * readsPerCopy
+		return limitedEase
 	}
 	return max(math.Sqrt(f.fitting/max(f.shares, leastShare)), 1)
 }
@@ -52,7 +53,7 @@ func (f *forecast) ease() float64 {
 func (m *meter) noteShare(share, fitting float64) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	if !m.copied && m.building == 0 {
+	if !m.copied && m.step() == "" {
 		m.forecast.shares, m.forecast.fitting = m.forecast.shares+share, m.forecast.fitting+fitting
 	}
 }
@@ -118,9 +119,10 @@ func (s *session) sizeUp(loads []*load) (map[uint32]int64, error) {
 	var whole forecast
 	rows := map[uint32]int64{}
 	for _, size := range sizes {
-		oid, indexes := tables.bySource[size.OID].target.OID, indexEffort*float64(size.Rows*size.Indexes)
+		oid, indexes := tables.bySource[size.OID].target.OID, indexEffort*float64(size.Rows*(size.Indexes+1))
 		rows[oid], total = size.Rows, total+size.Rows
-		whole.copy, whole.indexes = whole.copy+float64(size.Rows+size.Bytes/bytesPerEffort), whole.indexes+indexes
+		whole.copy, whole.indexes = whole.copy+float64(size.Rows+size.Bytes/bytesPerCopy), whole.indexes+indexes
+		whole.verify += float64(size.Rows + size.Bytes/bytesPerVerify)
 		if unfinished[oid] {
 			whole.unindexed += indexes
 		} else {
@@ -131,13 +133,14 @@ func (s *session) sizeUp(loads []*load) (map[uint32]int64, error) {
 	return rows, nil
 }
 
-// unindexedSQL counts each table's indexes that are still to be built. Half of a build is its scan, and half is sorting and writing.
+// unindexedSQL counts each table's indexes that are still to be built, and one more for its changed rows. Most of a build is writing, which has no helpers.
 const unindexedSQL = `
-	SELECT relation, sum(1 - coalesce(CASE WHEN p.phase ~ 'scanning table' THEN 0.5 * blocks_done / nullif(blocks_total, 0)
-		WHEN p.phase ~ 'sorting' THEN 0.5 ELSE 0.6 + 0.4 * tuples_done / nullif(tuples_total, 0) END, 0))::float8
+	SELECT relation, sum(1 - coalesce(CASE WHEN p.phase ~ 'scanning table' THEN 0.3 * blocks_done / nullif(blocks_total, 0)
+		WHEN p.phase ~ 'sorting' THEN 0.3 ELSE 0.4 + 0.6 * tuples_done / nullif(tuples_total, 0) END, 0))::float8
+		+ CASE WHEN l.phase = 'indexes' THEN 0.5 ELSE 1 END
 	FROM cleave.loads l JOIN pg_index ON indrelid = relation AND indisvalid AND (l.phase = 'new' OR NOT indisready)
 	LEFT JOIN pg_stat_progress_create_index p ON index_relid = indexrelid AND datname = current_database()
-	WHERE group_id = $1 GROUP BY relation`
+	WHERE group_id = $1 GROUP BY relation, l.phase`
 
 // watchIndexes keeps the meter's forecast up to date until stop is called.
 func (s *session) watchIndexes(rows map[uint32]int64) (stop func()) {

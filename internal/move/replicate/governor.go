@@ -1,6 +1,7 @@
 package replicate
 
 import (
+	"cmp"
 	"context"
 	"log/slog"
 	"math"
@@ -17,13 +18,15 @@ import (
 // The governor sets how much bulk work may run, with nothing to tune. It times tiny replicated commits in the stores
 // that have clients, which meet the same queues for log and disk as theirs do. Now and then it holds the work back,
 // to learn how long such a commit takes without it. A commit is slow only once the cores are full, and by then clients
-// have queued, so it also counts those stores' idle cores.
+// have queued, so it also counts those stores' idle cores. A few commits wait for a chunk's flush at any pace that would
+// ever end the work, so that much is allowed to the slow ones. See journal/big-table.md.
 const (
 	probeEvery  = 5 * time.Millisecond
 	probeWindow = 200 * time.Millisecond
 	quietEvery  = 10 * time.Second
 	tolerance   = 1.5                    // how much slower than quiet a commit may be
 	noise       = 900 * time.Microsecond // on top of that
+	oneFlush    = 10 * time.Millisecond  // and on top of both, for the slow ones
 	lagLimit    = time.Second            // the relay comes first
 	keptIdle    = 0.25                   // of a store's cores
 	leastShare  = 0.1                    // so that the work always ends
@@ -32,27 +35,31 @@ const (
 
 // reading is what the governor saw in one window.
 type reading struct {
-	quiet, loaded time.Duration // the slow end of the probes' times
+	quiet, loaded commits
 	lag           time.Duration
 }
 
+// commits is the median and the 90th percentile of some probes' times.
+type commits struct{ usual, slow time.Duration }
+
 // excess is above 1 if the work may be hurting.
 func (r reading) excess() float64 {
-	return max(float64(r.loaded-noise)/(tolerance*float64(r.quiet)), float64(r.lag)/float64(lagLimit))
+	over := func(loaded, quiet time.Duration) float64 { return float64(loaded-noise) / (tolerance * float64(quiet)) }
+	return max(over(r.loaded.usual, r.quiet.usual), over(r.loaded.slow-oneFlush, r.quiet.slow), float64(r.lag)/float64(lagLimit))
 }
 
 // pace is what the governor remembers.
 type pace struct {
 	share    float64
-	quiets   []time.Duration // the last few
-	suspects bool            // the last window was slow
+	quiets   []commits // the last few
+	suspects bool      // the last window was slow
 	hasHurt  bool
 }
 
 // quiet takes in a window with no work, and returns the usual time of one. A single lucky window would hold the work back until the next.
-func (p *pace) quiet(latest time.Duration) time.Duration {
+func (p *pace) quiet(latest commits) commits {
 	p.quiets = append(p.quiets[max(len(p.quiets)-2, 0):], latest)
-	return slices.Sorted(slices.Values(p.quiets))[len(p.quiets)/2]
+	return slices.SortedFunc(slices.Values(p.quiets), func(a, b commits) int { return cmp.Compare(a.usual, b.usual) })[len(p.quiets)/2]
 }
 
 // adjust backs off fast and returns slowly. It doubles only until the work has first hurt. One window that is a little slow may be chance.
@@ -89,7 +96,7 @@ func (st *Stream) govern(ctx context.Context, t *throttle) (stop func()) {
 				for start := time.Now(); !t.idle() && time.Since(start) < time.Second; {
 					time.Sleep(probeEvery)
 				}
-				if t.idle() || r.quiet == 0 { // an index build cannot be held back
+				if t.idle() || r.quiet.usual == 0 { // an index build cannot be held back
 					r.quiet = p.quiet(probe(ctx, pools))
 				}
 				quietAt = time.Now()
@@ -101,8 +108,9 @@ func (st *Stream) govern(ctx context.Context, t *throttle) (stop func()) {
 			}
 			most := min(fitting(min(p.share, float64(max(t.underWay(), 1)))), float64(st.options.Workers))
 			p.adjust(most, r)
+			t.noteFitting(most)
 			st.meter.noteShare(p.share, most)
-			slog.Debug("the copy has a new share", "group", st.group, "share", p.share, "most", most, "quiet", r.quiet, "loaded", r.loaded, "lag", r.lag)
+			slog.Debug("the copy has a new share", "group", st.group, "share", p.share, "most", most, "quiet", r.quiet.usual, "loaded", r.loaded.usual, "slow", r.loaded.slow, "lag", r.lag)
 		}
 	})
 	return func() { cancel(); governing.Wait() }
@@ -147,8 +155,8 @@ func hasClients(ctx context.Context, g *store.Grant) (busy bool) {
 		AND (EXISTS (SELECT FROM cleave.authority WHERE state <> 'follower') OR (SELECT first FROM cleave.meta))`).Scan(&busy) == nil && busy
 }
 
-// probe returns the 90th percentile of the time to commit in each store in turn.
-func probe(ctx context.Context, pools []*pgxpool.Pool) time.Duration {
+// probe times a commit in each store in turn.
+func probe(ctx context.Context, pools []*pgxpool.Pool) commits {
 	var times []time.Duration
 	for start := time.Now(); time.Since(start) < probeWindow && ctx.Err() == nil || len(times) == 0; time.Sleep(probeEvery) {
 		began := time.Now()
@@ -158,5 +166,5 @@ func probe(ctx context.Context, pools []*pgxpool.Pool) time.Duration {
 		times = append(times, time.Since(began))
 	}
 	slices.Sort(times)
-	return times[len(times)*9/10]
+	return commits{times[len(times)/2], times[len(times)*9/10]}
 }

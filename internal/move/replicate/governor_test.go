@@ -8,12 +8,14 @@ import (
 )
 
 func TestTheShareSettlesJustBelowWhatHurts(t *testing.T) {
-	settle := func(harmlessUpTo float64, lag time.Duration) (least, most float64) {
+	const ms = time.Millisecond
+	quiet, queued, stalled, flushed := commits{2 * ms, 3 * ms}, commits{4 * ms, 6 * ms}, commits{2 * ms, 200 * ms}, commits{2 * ms, 12 * ms}
+	settle := func(harmlessUpTo float64, harm commits, lag time.Duration) (least, most float64) {
 		p, least := pace{share: 1}, 8.0
 		for round := range 100 {
-			r := reading{quiet: 2 * time.Millisecond, loaded: 2 * time.Millisecond, lag: lag}
+			r := reading{quiet: quiet, loaded: quiet, lag: lag}
 			if p.share > harmlessUpTo {
-				r.loaded *= 2
+				r.loaded = harm
 			}
 			if p.adjust(8, r); round > 50 {
 				least, most = min(least, p.share), max(most, p.share)
@@ -23,15 +25,18 @@ func TestTheShareSettlesJustBelowWhatHurts(t *testing.T) {
 	}
 	for name, c := range map[string]struct {
 		harmlessUpTo float64
+		harm         commits
 		lag          time.Duration
 		least, most  float64
 	}{
-		"room to spare":    {100, 0, 8, 8},
-		"room for four":    {4, 0, 2, 4.5},
-		"no room":          {0, 0, leastShare, leastShare},
-		"the relay behind": {100, 2 * lagLimit, leastShare, leastShare},
+		"room to spare":          {100, queued, 0, 8, 8},
+		"a few wait for a flush": {0, flushed, 0, 8, 8},
+		"a few stall":            {4, stalled, 0, 2, 4.5},
+		"room for four":          {4, queued, 0, 2, 4.5},
+		"no room":                {0, queued, 0, leastShare, leastShare},
+		"the relay behind":       {100, queued, 2 * lagLimit, leastShare, leastShare},
 	} {
-		least, most := settle(c.harmlessUpTo, c.lag)
+		least, most := settle(c.harmlessUpTo, c.harm, c.lag)
 		require.GreaterOrEqual(t, least, c.least, name)
 		require.LessOrEqual(t, most, c.most, name)
 	}

@@ -52,7 +52,10 @@ func (b *batch) readOutbox(tables map[uint32]*table, out chan<- portion) error {
 	if err != nil {
 		return err
 	}
-	w, first, read := newWindow(), true, 0
+	w, first, read, size := newWindow(), true, 0, b.options.windowKeys
+	if b.parksAll {
+		size *= backlogWindows
+	}
 	for _, stretch := range stretches {
 		rows := b.from.lead.PgConn().ExecParams(b.ctx, `SELECT relation, key, n, xid, place FROM `+stretch, nil, nil, nil, []int16{pgx.BinaryFormatCode})
 		for rows.NextRow() {
@@ -64,7 +67,7 @@ func (b *batch) readOutbox(tables map[uint32]*table, out chan<- portion) error {
 			if t == nil || b.failed.Load() {
 				continue
 			}
-			if w.full(b.options.windowKeys) {
+			if w.full(size) {
 				out <- portion{w.pieces(b.width), true}
 				w, first = newWindow(), false
 			}

@@ -19,6 +19,7 @@ const hashedRowBytes = 8 + 6
 // their source, so few wait for long. The order decides only how many are left over, and never whether one is.
 type pairing struct {
 	shards [4]shard // by hash, since one core would be slower than the stores
+	room   int      // for one side's waiting rows, and for as many that are given up
 
 	turn     int // the side to read next
 	misses   int
@@ -34,8 +35,8 @@ type shard struct {
 // givenUp is in the place of a row that has been left over. It still cancels its equal, which the relay has usually put at the other heap's end.
 const givenUp = ^tid(0)
 
-func newPairing() *pairing {
-	p := &pairing{patience: 1}
+func newPairing(room int) *pairing {
+	p := &pairing{room: room, patience: 1}
 	for i := range p.shards {
 		p.shards[i].waiting = [2]map[uint64]tid{{}, {}}
 	}
@@ -89,7 +90,7 @@ func (p *pairing) giveUp(side int, before int64) (strays []tid) {
 			if place.page() >= before {
 				continue
 			}
-			if strays = append(strays, place); s.givenUp[side] < mostWaiting/len(p.shards) {
+			if strays = append(strays, place); s.givenUp[side] < p.room/len(p.shards) {
 				s.waiting[side][hash] = givenUp
 				s.givenUp[side]++
 			} else {

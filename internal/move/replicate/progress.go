@@ -13,7 +13,7 @@ import (
 // Progress is how far a stream has come.
 type Progress struct {
 	Copied        bool    // every table has its rows and indexes
-	Indexing      bool    // some table's indexes are being built
+	Step          Step    // the earliest that some table is at, once its rows are in
 	Backlog       bool    // the relay is working one off in slices
 	RowsCopied    int64   // by the backfill
 	RowsTotal     int64   // an estimate
@@ -36,6 +36,19 @@ type Progress struct {
 	// Restarts names a step that keeps starting again.
 	Restarts string
 }
+
+// Step is what follows the copy of a table's rows.
+type Step string
+
+// The steps.
+const (
+	Deleting  Step = "deleting changed rows"
+	Indexing  Step = "building indexes"
+	Rereading Step = "reading changed rows again"
+)
+
+// Steps has them in their order.
+var Steps = []Step{Deleting, Indexing, Rereading}
 
 var (
 	copiedRows = promauto.NewCounterVec(prometheus.CounterOpts{
@@ -62,7 +75,7 @@ type meter struct {
 	copied        bool
 	backlog       bool
 	restarts      map[uint32]restarts // by the target's table, or ofRelay and its like
-	building      int
+	at            map[Step]int        // how many tables are
 	rows, total   int64
 	history       []rowCount // the values of rows within the rate's window, and one before
 	caughtUp      time.Time  // when the last whole batch took its snapshot, or else the first batch began
@@ -78,7 +91,7 @@ func (m *meter) read() Progress {
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	p := Progress{
-		Copied: m.copied, Indexing: m.building > 0, RowsCopied: m.rows, RowsTotal: max(m.rows, m.total),
+		Copied: m.copied, Step: m.step(), RowsCopied: m.rows, RowsTotal: max(m.rows, m.total),
 		MeasuredAt: m.ended, Problem: cmp.Or(m.relay.Problem(), m.copier.Problem(), m.cramped), Fault: cmp.Or(m.relay.Fault(), m.copier.Fault()),
 	}
 	p.Backlog, p.Restarts = m.backlog, m.describeRestarts()
@@ -184,13 +197,26 @@ func (m *meter) addCopied(rows int64, limited bool) {
 	}
 }
 
-// indexing counts a table as being indexed until the function that it returns is called.
-func (m *meter) indexing() func() {
+// enter counts a table as being at a step until leave is called.
+func (m *meter) enter(step Step) (leave func()) {
 	add := func(n int) {
 		m.mu.Lock()
 		defer m.mu.Unlock()
-		m.building += n
+		if m.at == nil {
+			m.at = map[Step]int{}
+		}
+		m.at[step] += n
 	}
 	add(1)
 	return func() { add(-1) }
+}
+
+// step needs mu.
+func (m *meter) step() Step {
+	for _, step := range Steps {
+		if m.at[step] > 0 {
+			return step
+		}
+	}
+	return ""
 }

@@ -14,7 +14,7 @@ func TestTheEstimateCountsWhatIsWrittenMeanwhile(t *testing.T) {
 }
 
 func TestProgressCoversIndexesAndVerification(t *testing.T) {
-	f := forecast{copy: 100, indexes: 50, unindexed: 50}
+	f := forecast{copy: 100, indexes: 50, verify: 50, unindexed: 50}
 	require.InDelta(t, 0.5, f.done(1, 10), 0.001)
 	f.shares, f.fitting = 2, 8 // the disk held the copy back
 	require.InDelta(t, 2.0/3, f.done(1, 10), 0.001)

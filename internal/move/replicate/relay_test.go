@@ -8,6 +8,7 @@ import (
 	"strconv"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -347,14 +348,23 @@ func (m *move) impatient(sql string) { m.write(`SET LOCAL lock_timeout = '1ms'; 
 // behind runs a step until it says that it waits for a writer, and returns a function that waits for its end.
 func (m *move) behind(step func(context.Context) error) (end func()) {
 	waiting, done := make(chan string, 1), make(chan error, 1)
-	go func() { done <- step(fence.OnWait(m.t.Context(), func(what string) { waiting <- what })) }()
+	var reported atomic.Int32
+	report := func(what string) func() {
+		reported.Add(1)
+		waiting <- what
+		return func() { reported.Add(-1) }
+	}
+	go func() { done <- step(fence.OnWait(m.t.Context(), report)) }()
 	select {
 	case what := <-waiting:
 		require.Contains(m.t, what, "idle in transaction")
 	case err := <-done:
 		require.FailNow(m.t, "the step did not wait", "%v", err)
 	}
-	return func() { require.NoError(m.t, <-done) }
+	return func() {
+		require.NoError(m.t, <-done)
+		require.Zero(m.t, reported.Load(), "a wait is still shown")
+	}
 }
 
 func TestCaptureComesAndGoesBesideAnOpenWriterAndHoldsNobody(t *testing.T) {

@@ -150,7 +150,7 @@ func (t *table) tally() string {
 	}
 	return fmt.Sprintf(`,
 		net AS MATERIALIZED (
-			SELECT ARRAY[%[2]s] COLLATE "C" AS image, sum(n) AS n FROM (SELECT key::text[] AS f, n FROM changes OFFSET 0) c
+			SELECT %[2]s AS image, sum(n) AS n FROM (SELECT key::text[] AS f, n FROM changes OFFSET 0) c
 			GROUP BY 1 HAVING sum(n) <> 0),
 		gone AS (
 			DELETE FROM ONLY %[1]s WHERE ctid = ANY (ARRAY(
@@ -162,15 +162,18 @@ func (t *table) tally() string {
 			RETURNING 1),
 		unfound AS (INSERT INTO %[5]s SELECT %[6]d WHERE (SELECT count(*) FROM gone) < (SELECT -sum(n) FROM net WHERE n < 0))
 		%[4]s; `,
-		t.relation(),
-		list(t.stored(), ", ", func(_ int, c column) string {
-			if c.Fill == nil {
-				return fmt.Sprintf(`f[%d]`, c.Num)
-			}
-			return fmt.Sprintf(`CASE WHEN cardinality(f) < %d THEN %s ELSE f[%[1]d] END`, c.Num, literal.Text(*c.Fill))
-		}),
-		t.image(), t.insertImages(`(SELECT image, generate_series(1, n) FROM net WHERE n > 0 AND (SELECT count(*) FROM gone) >= 0)`), // so that the deletes come first
+		t.relation(), t.parkedImage(), t.image(), t.insertImages(`(SELECT image, generate_series(1, n) FROM net WHERE n > 0 AND (SELECT count(*) FROM gone) >= 0)`), // so that the deletes come first
 		doubts, t.target.OID)
+}
+
+// parkedImage is image for an outbox entry f, which may be older than some columns.
+func (t *table) parkedImage() string {
+	return `ARRAY[` + list(t.stored(), ", ", func(_ int, c column) string {
+		if c.Fill == nil {
+			return fmt.Sprintf(`f[%d]`, c.Num)
+		}
+		return fmt.Sprintf(`CASE WHEN cardinality(f) < %d THEN %s ELSE f[%[1]d] END`, c.Num, literal.Text(*c.Fill))
+	}) + `] COLLATE "C"`
 }
 
 func (t *table) afterTally() string {

@@ -29,6 +29,7 @@ type Options struct {
 	rotateBytes int64              // of outbox in one slot
 	mayLose     time.Duration      // to DDL, before a batch is relayed in slices
 	mostEntries int64              // of a batch that is not, since it holds one snapshot of the owner
+	mostTallied int64              // of a keyless table's changes in one statement, whose array of rows holds 67 million
 	label       string             // ends the name of each connection
 	at          func(point string) // called at the dangerous moments
 }
@@ -43,6 +44,7 @@ type Stream struct {
 	meter          meter
 	throttle       *throttle
 	verifications  atomic.Int32 // under way
+	drains         atomic.Int32 // likewise
 	yields         yieldCounts
 	builders       builders
 
@@ -60,6 +62,7 @@ func New(group int, source, target *store.Store, o Options) *Stream {
 	o.rotateBytes = cmp.Or(o.rotateBytes, 256<<10)
 	o.mayLose = cmp.Or(o.mayLose, time.Second)
 	o.mostEntries = cmp.Or(o.mostEntries, 4<<20)
+	o.mostTallied = cmp.Or(o.mostTallied, 16<<20)
 	if o.at == nil {
 		o.at = crashpoint.Hit
 	}
@@ -148,6 +151,8 @@ func (st *Stream) during(ctx context.Context, f func(*session) error) error {
 // Drain returns once the target durably has every change that the source committed before the call. It works while the
 // stream is paused.
 func (st *Stream) Drain(ctx context.Context) error {
+	st.drains.Add(1)
+	defer st.drains.Add(-1)
 	return st.during(ctx, func(s *session) error { return s.drain(ctx) })
 }
 

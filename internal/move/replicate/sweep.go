@@ -13,8 +13,10 @@ import (
 )
 
 const (
-	mostWaiting = 2 << 20 // rows of one side
-	strayKeys   = 5000    // that are compared at one time
+	// The rows of one side that may wait for their equals. Those that changed during the copy are at the heaps' ends, and a larger table has more.
+	leastRoom, roomPerPage, mostRoom = 2 << 20, 2, 8 << 20
+
+	strayKeys = 5000 // that are compared at one time
 
 	readsPerCopy = 10 // rows that count as one against the operator's limit, since verifying writes nothing
 )
@@ -188,7 +190,7 @@ type stretch struct {
 
 // pair goes through both sides' runs. The backfill's workers shuffle rows by as many chunks as they are, so a row waits a few times that long.
 func (w *sweep) pair(ctx context.Context, at mark, runs [2]chan chan []byte, stretches chan<- stretch) error {
-	p, due := newPairing(), at
+	p, due := newPairing(int(min(max(roomPerPage*w.heaps[0].pages, leastRoom), mostRoom))), at
 	wait := 4 * int64(w.options.Workers) * max(w.options.chunkBytes/gentleBytes, 1) * w.step
 	giveUp := func(before mark) error {
 		return send(ctx, stretches, stretch{[2][]tid{p.giveUp(0, before.pages[0]), p.giveUp(1, before.pages[1])}, before})
@@ -220,7 +222,7 @@ func (w *sweep) pair(ctx context.Context, at mark, runs [2]chan chan []byte, str
 				return err
 			}
 		}
-		if at.pages[side]-due.pages[side] >= wait || p.waiting(side) > mostWaiting {
+		if at.pages[side]-due.pages[side] >= wait || p.waiting(side) > p.room {
 			if err := giveUp(due); err != nil {
 				return err
 			}

@@ -95,7 +95,7 @@ func TestASweepGoesOnFromItsMarkInAnotherMover(t *testing.T) {
 
 func TestARowThatWasLeftOverCancelsOneEqual(t *testing.T) {
 	row := func(page byte) []byte { return []byte{7: 42, 11: page, 13: 1} }
-	p := newPairing()
+	p := newPairing(leastRoom)
 	p.add(0, row(1))
 	require.Equal(t, []tid{1<<16 | 1}, p.giveUp(0, 2))
 	p.add(1, append(row(8), row(9)...))

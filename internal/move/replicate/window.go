@@ -110,14 +110,18 @@ func (w *window) addKey(t *table, key []byte, workers int) []piece {
 	return set.take(t, workers, false)
 }
 
+// sortKeys gives integers their numeric order, so that a piece touches few pages.
+func sortKeys(keys []string) {
+	slices.SortFunc(keys, func(a, b string) int { return cmp.Or(cmp.Compare(len(a), len(b)), strings.Compare(a, b)) })
+}
+
 // take cuts the fresh keys so that there is work for each worker, unless splitting the table costs extra.
 func (set *keySet) take(t *table, workers int, onlyWindow bool) (pieces []piece) {
 	keys := set.fresh
 	if set.fresh = nil; len(keys) == 0 {
 		return nil
 	}
-	// This is the numeric order of integers, so that a piece touches few pages.
-	slices.SortFunc(keys, func(a, b string) int { return cmp.Or(cmp.Compare(len(a), len(b)), strings.Compare(a, b)) })
+	sortKeys(keys)
 	size, weight := maxPieceKeys, t.weight()
 	if !t.collides() || len(keys)*weight > collidingKeys {
 		size = min(max(len(keys)*weight/workers+1, minPieceKeys), maxPieceKeys)

@@ -253,8 +253,11 @@ func (r *Recorder) Run(ctx context.Context, first *store.Store) {
 		if last {
 			r.counts.Store(&counts{})
 		}
+		if !last && tick%max(first.Peers()/store.FewRouters, 1) != 0 && !c.hasNew() { // many routers write the same rows
+			continue
+		}
 		due := c.due(last)
-		if len(due) == 0 {
+		if len(due) == 0 || !first.Stagger(ctx) {
 			continue
 		}
 		attempt, cancel := context.WithTimeout(ctx, time.Minute)
@@ -271,6 +274,12 @@ type tally struct {
 	*counter
 	count int64
 	took  time.Duration
+}
+
+func (c *counts) hasNew() bool {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return slices.ContainsFunc(c.all, func(k *counter) bool { return k.saved == 0 && k.n.Load() > 0 })
 }
 
 // due takes the counts of patterns that are new or have gone quiet, and of the busiest. The rest wait for the end of
