@@ -158,7 +158,7 @@ func (b *bench) withShop(ctx context.Context, side string, use func(*rig.Rig) ([
 		o.Settings, o.Edit = map[string]string{"wal_level": "logical"}, func(c *config.Cluster) { c.HotRows.MergeInFeeds = []string{"*"} }
 	}
 	if side == Unsplit { // the same nodes and settings, with clients connected straight to them
-		o.Stores = dev.Defaults.Stores[:1]
+		o.Stores, o.AnyRelease = dev.Defaults.Stores[:1], false // it has no process that would install cleave's SQL
 		o.Edit = func(c *config.Cluster) { c.Routers, c.Coordinators, c.Movers = nil, nil, nil }
 	}
 	return rig.With(ctx, o, load)

@@ -36,6 +36,7 @@ type Options struct {
 	Plain   bool      // load the plain shop
 	Sale    bool      // the traffic is a flash sale, the groups only flip and reverse, and every other round strikes in a flip
 	Day     bool      // add a sale day: see traffic.DayLoads and type day
+	Points  int       // how many of a day's restore points to restore, evenly spread; 0 for all
 	Until   time.Time // if set, no round begins later
 	KeepIn  string    // a directory for the logs and the record; empty to keep them only after a failure
 }
@@ -207,6 +208,7 @@ func (h *harness) trade(ctx context.Context) (err error) {
 			config.Loads[i].Rate /= 3
 		}
 		config.Conns, config.Loads = 32, append(config.Loads, traffic.DayLoads(h.Rate)...)
+		config.Loads = append(config.Loads, traffic.Load{Name: "transfer", Rate: h.Rate / 12}, traffic.Load{Name: "audit", Rate: h.Rate / 24})
 	}
 	h.traffic, err = traffic.Start(ctx, config)
 	return err

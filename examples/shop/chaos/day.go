@@ -1,6 +1,7 @@
 package chaos
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
@@ -54,6 +55,7 @@ func (d *day) arrange(ctx context.Context) (err error) {
 	d.file.Stores, d.late = d.file.Stores[:last], d.file.Stores[last]
 	d.file.Secret, d.file.SecretFile = "", secretFile
 	d.file.Archive = config.Archive{Name: archiveName, PGBackRest: filepath.Join(archive, "pgbackrest.conf")}
+	d.file.HotRows.MergeInFeeds = []string{"purchases"}
 	for _, n := range d.late.Nodes {
 		err = errors.Join(err, d.disks.wipe(n.Name), d.disks.save(n.Name))
 	}
@@ -143,13 +145,25 @@ func (d *day) restoreAll(ctx context.Context, record *history.Record, verdict *j
 	if err == nil {
 		err = json.Unmarshal([]byte(out), &listed)
 	}
+	for _, point := range d.restores {
+		if err == nil && !slices.ContainsFunc(listed, func(p restorePoint) bool { return p.Name == point.Name }) {
+			err = fmt.Errorf("restore point %s was confirmed, and is not listed", point.Name)
+		}
+	}
 	for _, point := range listed {
 		if !slices.ContainsFunc(d.restores, func(p restorePoint) bool { return p.Name == point.Name }) {
 			point.start, point.end = history.Time(point.Time.UnixNano()), history.Time(point.Time.Add(longestCut).UnixNano())
 			d.restores = append(d.restores, point)
 		}
 	}
-	for i, point := range d.restores {
+	slices.SortFunc(d.restores, func(a, b restorePoint) int { return cmp.Compare(a.start, b.start) })
+	count := len(d.restores)
+	if d.Points > 0 {
+		count = min(count, d.Points)
+	}
+	d.say("restoring %d of %d points", count, len(d.restores))
+	for i := 0; i < count && ctx.Err() == nil; i++ {
+		point := d.restores[(i+1)*len(d.restores)/count-1]
 		d.file.Archive.Name = fmt.Sprint("restored-", i)
 		if failed := d.restore(ctx, point, record, verdict); failed != nil {
 			err = errors.Join(err, fmt.Errorf("restore to %s: %w", point.Name, failed))

@@ -137,6 +137,8 @@ func listed(op *history.Op, faults []history.Event) bool {
 		return true
 	case sqlstate.OutcomeUnknown:
 		return len(faults) > 0
+	case sqlstate.CannotConnectNow: // a router that is cut off or draining refuses logins
+		return len(faults) > 0 && strings.HasPrefix(op.Error, "failed to connect")
 	case sqlstate.DiskFull:
 		return slices.ContainsFunc(faults, func(e history.Event) bool { return strings.HasPrefix(e.Name, "full-disk") })
 	}

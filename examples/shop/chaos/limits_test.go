@@ -26,6 +26,7 @@ func TestPlantedBreachesOfTheLimitsAreCaught(t *testing.T) {
 	complaint := func(text string) history.Op {
 		return history.Op{Kind: history.Pay, Outcome: history.Unknown, Error: text}
 	}
+	refused := history.Op{Kind: history.Pay, Outcome: history.Failed, Code: "57P03", Error: "failed to connect"}
 	for name, c := range map[string]struct {
 		op     history.Op
 		faults []history.Event
@@ -41,6 +42,9 @@ func TestPlantedBreachesOfTheLimitsAreCaught(t *testing.T) {
 		"a lost connection":               {complaint("conn closed"), []history.Event{lost}, ""},
 		"an answer that makes no sense":   {complaint("COMMIT answered ROLLBACK"), []history.Event{lost}, "not listed"},
 		"doubt without a fault":           {failed("08007"), nil, "not listed"},
+		"a refused login":                 {refused, []history.Event{lost}, ""},
+		"a refused login with no fault":   {refused, nil, "not listed"},
+		"that error for a statement":      {failed("57P03"), []history.Event{lost}, "not listed"},
 	} {
 		err := checkLimits(&history.Record{Ops: []history.Op{c.op}, Events: c.faults}, []string{"a", "b"})
 		if c.says == "" {

@@ -1,6 +1,7 @@
 package chaos
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -35,7 +36,7 @@ type Report struct {
 func (h *harness) judge(lasting context.Context, record *history.Record) (*Report, error) {
 	ctx, cancel := context.WithTimeout(lasting, 2*rig.CommandTime)
 	defer cancel()
-	leftovers := errors.Join(h.mover.diverged, h.mover.unexcused(record), h.awaitSettled(ctx), h.verifyCopies(ctx))
+	leftovers := errors.Join(h.mover.diverged, h.mover.unexcused(record), h.awaitSettled(ctx), h.awaitRest(ctx), h.verifyCopies(ctx))
 	if h.Day {
 		heard, err := h.day.feed.drain(ctx)
 		record.Feed, leftovers = heard, errors.Join(leftovers, err)
@@ -47,6 +48,7 @@ func (h *harness) judge(lasting context.Context, record *history.Record) (*Repor
 	report := &Report{Seed: h.Seed, MidFlip: h.midFlip, Commands: h.mover.commands, Doubt: h.longestDoubt, Summary: history.Summarize(0, record), Verdict: verdict}
 	report.addStalls(record)
 	if h.Day {
+		h.say("before the restores: %v", cmp.Or(errors.Join(leftovers, verdict.Err()), errors.New("P1-P7 have held")))
 		report.Steps, leftovers = h.day.steps, errors.Join(leftovers, h.day.restoreAll(lasting, record, verdict))
 	}
 	return report, errors.Join(leftovers, verdict.Err())
@@ -62,6 +64,19 @@ func (h *harness) awaitSettled(ctx context.Context) error {
 			defer conn.Close(ctx)
 			return !errors.Is(conn.QueryRow(ctx, "SELECT FROM pg_prepared_xacts").Scan(), pgx.ErrNoRows)
 		})
+	})
+}
+
+// awaitRest fails if a move is stuck. The mover leaves a group alone while it is changing, and so would not notice.
+func (h *harness) awaitRest(ctx context.Context) error {
+	return await(ctx, "the groups do not come to rest", func() bool {
+		status, err := h.rig.Groups(ctx)
+		for _, g := range status {
+			if !paired(g) && g.Phase != "declared" && g.Phase != "finished" {
+				return false
+			}
+		}
+		return err == nil
 	})
 }
 

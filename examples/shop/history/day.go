@@ -12,11 +12,21 @@ const (
 	Refresh Kind = "refresh" // refreshes a materialized view, and later reads what that counted
 )
 
-// The Label of a Tally that is a transaction, and how that of an Alter ends if it rewrites its table.
+// Labels.
 const (
-	RepeatableRead = "repeatable read"
-	Rewrites       = "_rewritten"
+	RepeatableRead = "repeatable read" // of a Tally that is a transaction
+	InFunction     = "in a function"   // of a Tally or a Watch that is one call
+	Rewrites       = "_rewritten"      // ends that of an Alter which rewrites its table
 )
+
+// A Purchase's Table says how it is written. These ways add a row for each line, whose trigger does the rest.
+const (
+	ByAfterTrigger  = "requests"
+	ByBeforeTrigger = "claims"
+)
+
+// ChangedMind begins the Error of a Purchase that its buyer rolled back.
+const ChangedMind = "the buyer rolled back"
 
 // Count is how many units of a bin a statement showed as sold. That number only grows.
 type Count struct {

@@ -20,9 +20,10 @@ func (c count) String() string {
 }
 
 // looksEmpty says whether a count met PostgreSQL's own exception: to a snapshot from before a rewrite, the table is empty afterwards.
-// A REFRESH too takes its snapshot before its locks.
+// A REFRESH and a stable function too take their snapshots before their locks.
 func (j *judge) looksEmpty(c count) bool {
-	if c.Units != 0 || c.op.Label != history.RepeatableRead && c.op.Kind != history.Refresh {
+	stable := c.op.Kind == history.Tally && c.op.Label == history.InFunction
+	if c.Units != 0 || c.op.Label != history.RepeatableRead && c.op.Kind != history.Refresh && !stable {
 		return false
 	}
 	for op := range j.ops(history.Alter) {
@@ -61,10 +62,7 @@ func (j *judge) checkCounts(r *history.Record) {
 				}
 			}
 		}
-		if (op.Kind == history.Tally || op.Kind == history.Refresh) && len(op.Counts) == 2 {
-			a, b := count{op.Counts[0], op}, count{op.Counts[1], op}
-			j.require(P4, a.Units == b.Units || j.looksEmpty(a) || j.looksEmpty(b), "one moment had %s, and %s", a, b)
-		}
+		j.checkPair(op)
 	}
 	for bin, counts := range j.countsByBin(r) {
 		slices.Sort(sent[bin])
@@ -86,6 +84,19 @@ func (j *judge) checkCounts(r *history.Record) {
 				j.require(P6, c.Units >= shown.Units, "%s, after %s", c, shown)
 			}
 		}
+	}
+}
+
+// checkPair compares the two counts of an operation whose times do not tell their order.
+func (j *judge) checkPair(op *history.Op) {
+	if len(op.Counts) != 2 {
+		return
+	}
+	switch a, b := (count{op.Counts[0], op}), (count{op.Counts[1], op}); {
+	case op.Kind == history.Tally || op.Kind == history.Refresh:
+		j.require(P4, a.Units == b.Units || j.looksEmpty(a) || j.looksEmpty(b), "one moment had %s, and %s", a, b)
+	case op.Label == history.InFunction:
+		j.require(P6, a.Units <= b.Units, "a function saw %s, and then %s", a, b)
 	}
 }
 

@@ -3,6 +3,7 @@ package judge
 import (
 	"maps"
 	"slices"
+	"strings"
 
 	"cleave/examples/shop/history"
 	"cleave/examples/shop/schema"
@@ -33,9 +34,27 @@ func (j *judge) checkDay(r *history.Record) {
 		}
 	}
 	j.checkWhole(r, &j.data.Day)
+	j.checkAnswers(r)
 	j.checkCounts(r)
 	j.checkTurns(r)
 	j.checkFeed(r)
+}
+
+// checkAnswers requires that no purchase's id is shown twice, also after a rollback, and that nothing is declined unless its bin has sold out.
+func (j *judge) checkAnswers(r *history.Record) {
+	shown := map[int64]*history.Op{}
+	for i := range r.Ops {
+		op := &r.Ops[i]
+		if op.Kind == history.Purchase && op.Order != 0 {
+			other := shown[op.Order]
+			shown[op.Order] = op
+			j.require(P1, other == nil, "%s has the id of %s", described{op}, described{other})
+		}
+		if writesDay(op) && op.Outcome == history.Declined && !strings.HasPrefix(op.Error, history.ChangedMind) {
+			soldOut := slices.ContainsFunc(op.Counts, func(c history.Count) bool { return c.Units >= schema.OnHand(c.Bin) })
+			j.require(P4, soldOut && op.Code != history.ForeignKeyViolation, "%s was declined for no reason: %s", described{op}, op.Error)
+		}
+	}
 }
 
 // Restored adds the checks of a cluster that was restored to a point, which was taken between two times of a sale day.
@@ -76,6 +95,7 @@ func (j *judge) checkWhole(r *history.Record, d *Day) {
 		}
 	}
 	j.require(P3, purchases == len(d.Purchases), "there are %d purchases, and clients made %d of them", len(d.Purchases), purchases)
+	j.checkTriggers(r, d)
 	for table, parts := range d.Parts {
 		for item, units := range items {
 			j.require(P3, parts[item].Units == units, "%+v has %d units in %s, and not %d", item, parts[item].Units, table, units)
@@ -95,6 +115,23 @@ func (j *judge) checkWhole(r *history.Record, d *Day) {
 				j.require(P4, m.Was == int64(n), "movement %d of bin %d began at %d", n, id, m.Was)
 			}
 		}
+	}
+}
+
+// checkTriggers requires that the rows which fire triggers are there exactly if their purchases are.
+func (j *judge) checkTriggers(r *history.Record, d *Day) {
+	sold := map[Trigger]bool{}
+	for i := range r.Ops {
+		if op := &r.Ops[i]; (op.Table == history.ByAfterTrigger || op.Table == history.ByBeforeTrigger) && op.Kind == history.Purchase && d.applied(op) {
+			for _, l := range op.Lines {
+				t := Trigger{op.Table, Item{op.Order, l.Product}}
+				sold[t] = true
+				j.require(P3, d.Triggers[t] == 1, "a trigger has sold %+v, which has %d rows", t, d.Triggers[t])
+			}
+		}
+	}
+	for t := range d.Triggers {
+		j.require(P3, sold[t], "%+v has a row, and its trigger has sold nothing", t)
 	}
 }
 

@@ -3,6 +3,7 @@ package judge
 import (
 	"slices"
 
+	"cleave/examples/shop/history"
 	"cleave/examples/shop/schema"
 )
 
@@ -10,6 +11,7 @@ import (
 type Day struct {
 	Purchases map[int64]Purchase       // by id
 	Parts     map[string]map[Item]Part // by table, with all holds under "holds"
+	Triggers  map[Trigger]int          // how many rows there are
 	Bins      map[int64]Bin
 	Ledger    map[int64][]Movement // by bin, in the order of their ids
 	Columns   map[string]bool
@@ -23,6 +25,12 @@ type Purchase struct {
 
 // Item is one bin in one purchase.
 type Item struct{ Purchase, Bin int64 }
+
+// Trigger is a row whose trigger has sold an item.
+type Trigger struct {
+	Table string
+	Item
+}
 
 // Part is an item's line, hold or bill.
 type Part struct{ ID, Units int64 }
@@ -42,7 +50,7 @@ type Movement struct {
 func readDay(scan func(sql string, keep func(), columns ...any)) Day {
 	d := Day{
 		Purchases: map[int64]Purchase{}, Parts: map[string]map[Item]Part{"purchase_lines": {}, "holds": {}, "bills": {}},
-		Bins: map[int64]Bin{}, Ledger: map[int64][]Movement{}, Columns: map[string]bool{},
+		Triggers: map[Trigger]int{}, Bins: map[int64]Bin{}, Ledger: map[int64][]Movement{}, Columns: map[string]bool{},
 	}
 	var (
 		id     int64
@@ -64,6 +72,9 @@ func readDay(scan func(sql string, keep func(), columns ...any)) Day {
 	}, &id)
 	parts("purchase_lines", "purchase_lines")
 	parts("bills", "bills")
+	for _, table := range []string{history.ByAfterTrigger, history.ByBeforeTrigger} {
+		scan("SELECT purchase_id, bin FROM "+table, func() { d.Triggers[Trigger{table, item}]++ }, &item.Purchase, &item.Bin)
+	}
 	for _, habit := range schema.Habits {
 		parts("holds", habit+"_holds")
 		scan("SELECT id, on_hand, held, deliveries FROM "+habit+"_bins", func() { d.Bins[id] = b }, &id, &b.OnHand, &b.Held, &b.Deliveries)

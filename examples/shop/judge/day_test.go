@@ -119,9 +119,20 @@ func TestPlantedFaultsOfASaleDayAreCaught(t *testing.T) {
 		"after 2 were acknowledged":        counts(history.Watch, 101, 1),
 		"0 units .* after 1 units":         counts(history.Watch, 12, 0),
 		"one moment had":                   counts(history.Tally, 20, 1, 2),
-		"the feed lacks":                   func(s scene) { s.record.Feed = s.record.Feed[1:] },
-		"ref -1, which was not committed":  func(s scene) { s.record.Feed = append(s.record.Feed, -1) },
-		"after a commit that was sent":     func(s scene) { sellTwo(s); slices.Reverse(s.record.Feed) },
+		"a function saw 2 .* and then 1": func(s scene) {
+			counts(history.Watch, 20, 2, 1)(s)
+			s.record.Ops[len(s.record.Ops)-1].Label = history.InFunction
+		},
+		"which has 0 rows": func(s scene) {
+			sellTwo(s)
+			s.record.Ops[len(s.record.Ops)-1].Table = history.ByAfterTrigger
+		},
+		"its trigger has sold nothing":    func(s scene) { s.data.Day.Triggers[judge.Trigger{Table: history.ByBeforeTrigger}] = 1 },
+		"has the id of":                   func(s scene) { s.add(history.Op{Kind: history.Purchase, Outcome: history.Failed, Order: first.Order}) },
+		"declined for no reason":          func(s scene) { s.add(history.Op{Kind: history.Amend, Outcome: history.Declined, Ref: -1}) },
+		"the feed lacks":                  func(s scene) { s.record.Feed = s.record.Feed[1:] },
+		"ref -1, which was not committed": func(s scene) { s.record.Feed = append(s.record.Feed, -1) },
+		"after a commit that was sent":    func(s scene) { sellTwo(s); slices.Reverse(s.record.Feed) },
 		"0 units of bin .* in bills": func(s scene) { // with no rewrite meanwhile
 			sellTwo(s)
 			s.data.Day.Columns[history.Rewrites] = true

@@ -19,11 +19,14 @@ const Bins = 4000
 //go:embed day.sql
 var daySQL string
 
+//go:embed spanning.sql
+var spanningSQL string
+
 // DayTables lists the tables that a sale day adds to the first three groups.
 var DayTables = [][]string{
-	{"purchases", "purchase_lines", "purchase_events"},
+	{"purchases", "purchase_lines", "requests", "claims"},
 	{"plain_bins", "plain_holds", "logged_bins", "logged_holds", "guarded_bins", "guarded_holds", "movements"},
-	{"bills"},
+	{"bills", "purchase_events"},
 }
 
 // Habits are what a table of bins can have: nothing special, a trigger that keeps a ledger, or row security.
@@ -45,7 +48,7 @@ func daySteps(password string) []string {
 	for bin := range int64(Bins) {
 		rows = fmt.Appendf(rows, ",('%s', %d, %d)", Habit(bin), bin, OnHand(bin))
 	}
-	steps := []string{"CREATE ROLE " + Clerk + " LOGIN PASSWORD " + literal.Text(password), daySQL}
+	steps := []string{"CREATE ROLE " + Clerk + " LOGIN PASSWORD " + literal.Text(password), daySQL, spanningSQL}
 	for _, habit := range Habits {
 		steps = append(steps, fmt.Sprintf("INSERT INTO %s_bins SELECT id, units FROM (VALUES %s) v (habit, id, units) WHERE habit = '%[1]s'", habit, rows[1:]))
 	}

@@ -29,6 +29,7 @@ func chaosCommand() *cobra.Command {
 	flags.Float64Var(&o.Rate, "rate", 150, "orders a second")
 	flags.BoolVar(&o.Sale, "sale", false, "trade a flash sale, only flip and reverse, and hold each order to 2 s")
 	flags.BoolVar(&o.Day, "day", false, "add a sale that takes every step of hot rows, with migrations, a feed, a restore, a new store and slow disks")
+	flags.IntVar(&o.Points, "restores", 0, "with --day, restore only so many points, evenly spread (default: all)")
 	limit := flags.Duration("duration", 0, "begin no round after this time (default: no limit)")
 	plainFlag(cmd, &o.Plain)
 	cmd.MarkFlagsMutuallyExclusive("day", "plain")

@@ -23,7 +23,7 @@ func Main(args []string) int {
 		SilenceUsage:  true,
 		SilenceErrors: true,
 	}
-	root.AddCommand(loadCommand(), runCommand(), checkCommand(), reportCommand(), demoCommand(), benchCommand(), chaosCommand(), peakCommand(), soakCommand())
+	root.AddCommand(loadCommand(), runCommand(), checkCommand(), reportCommand(), demoCommand(), benchCommand(), chaosCommand(), peakCommand(), bigCommand(), soakCommand())
 	root.SetArgs(args)
 	if err := root.ExecuteContext(ctx); err != nil {
 		fmt.Fprintln(os.Stderr, "shop:", err)

@@ -17,6 +17,7 @@ import (
 const (
 	actTime  = 6 * time.Second
 	waveSize = 8
+	staff    = "staff" // the tenant of a session
 
 	takeUnit = "UPDATE {bins} SET held = held + 1 WHERE id = $1 AND held < on_hand"
 )
@@ -30,9 +31,13 @@ var acts = [][]string{
 	{"blind", "blind", "blind", "blind", "blind", "mutex"},
 	{"read-back"},
 	{"for-update", "for-update", "returning", "returning", "returning", "mutex"},
+	{history.ByAfterTrigger},
+	{"function", history.ByBeforeTrigger, "returning"},
+	{history.ByAfterTrigger, history.ByAfterTrigger, "blind", alone},
+	{history.ByAfterTrigger, history.ByBeforeTrigger, "function", alone, "for-update", "branch"},
 }
 
-var errChangedMind = fmt.Errorf("the buyer rolled back: %w", errNoRow)
+var errChangedMind = fmt.Errorf("%s: %w", history.ChangedMind, errNoRow)
 
 // DayLoads returns the loads of a sale day with so many purchases a second. They need a shop that has its tables.
 func DayLoads(rate float64) []Load {
@@ -58,7 +63,7 @@ func dayLogin(load string, target *pgx.ConnConfig) {
 	if dayLoads[load] == nil || load == "refresh" || load == "alter" {
 		return
 	}
-	target.User, target.RuntimeParams["shop.tenant"] = schema.Clerk, "staff"
+	target.User, target.RuntimeParams["shop.tenant"] = schema.Clerk, staff
 	if load == "watch-standby" {
 		target.RuntimeParams["cleave.standby"] = "on"
 	}
@@ -75,7 +80,7 @@ func (c *client) act() int64 { return int64(c.due.Sub(c.record.Start)/actTime) %
 
 // at names a bin's tables in a statement.
 func at(bin int64, sql string) string {
-	return strings.NewReplacer("{bins}", schema.Habit(bin)+"_bins", "{holds}", schema.Habit(bin)+"_holds").Replace(sql)
+	return strings.NewReplacer("{habit}", schema.Habit(bin), "{bins}", schema.Habit(bin)+"_bins", "{holds}", schema.Habit(bin)+"_holds").Replace(sql)
 }
 
 // count runs a statement that returns a bin's sold units, once for each table. No row tells a buyer that it has sold out, and a reader that none is sold.
@@ -132,7 +137,7 @@ func (c *client) take(s *session, style string, bin int64) (err error) {
 	case err == nil && style == "mutex":
 		_, err = c.count(s, bin, counters["{holds}"], []string{"{holds}"})
 	case errors.Is(err, errNoRow):
-		s.op.Counts = append(s.op.Counts, history.Count{Bin: bin, Table: at(bin, "{bins}"), Units: schema.OnHand(bin), OrMore: true, Start: s.op.Start, End: c.Now()})
+		c.soldOut(s, bin)
 	}
 	return err
 }
@@ -160,10 +165,13 @@ func (c *client) purchase() {
 		Kind: history.Purchase, Ref: c.newRef(), Customer: 1 + c.rand.Int64N(int64(c.size.Customers)),
 		Label: []string{"north", "south"}[c.rand.IntN(2)], Table: styles[c.rand.IntN(len(styles))], Lines: []history.Line{{Product: 2 * act}},
 	}
-	if c.rand.IntN(4) == 0 {
+	buy := func(s *session) error { return s.sell(func() error { return c.buy(s, op) }) }
+	if op.Table == alone {
+		op.Label, buy = staff, c.buyAlone
+	} else if c.rand.IntN(4) == 0 {
 		op.Lines = append(op.Lines, history.Line{Product: 2*act + 1})
 	}
-	if c.do(op, func(s *session) error { return s.sell(func() error { return c.buy(s, op) }) }) {
+	if c.do(op, buy) {
 		c.day.amendable.Store(op)
 	}
 }
@@ -183,12 +191,16 @@ func (c *client) buy(s *session, op *history.Op) error {
 		})
 	}
 	insert("purchase_lines", "VALUES ($1, $2)")
-	each(func(bin int64) error { return c.take(s, op.Table, bin) })
-	insert("{holds}", []string{"VALUES ($1, $2)", "VALUES ($1, $2) RETURNING id"}[c.act()%2])
-	if op.Table == "branch" {
-		insert("bills", "SELECT $1, $2")
+	if storedWays[op.Table] != "" {
+		each(func(bin int64) error { return c.takeByStoredCode(s, bin) })
 	} else {
-		insert("bills", "VALUES ($1, $2)")
+		each(func(bin int64) error { return c.take(s, op.Table, bin) })
+		insert("{holds}", []string{"VALUES ($1, $2)", "VALUES ($1, $2) RETURNING id"}[c.act()%2])
+		if op.Table == "branch" {
+			insert("bills", "SELECT $1, $2")
+		} else {
+			insert("bills", "VALUES ($1, $2)")
+		}
 	}
 	if err == nil && c.rand.IntN(25) == 0 {
 		return errChangedMind

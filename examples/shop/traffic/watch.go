@@ -44,7 +44,13 @@ func (c *client) watch() {
 	case <-c.day.shown:
 	case <-time.After(c.config.Patience/2 - c.Now().Sub(c.due)):
 	}
-	switch c.rand.IntN(8) {
+	inFunction := func(kind history.Kind, name string) {
+		c.do(&history.Op{Kind: kind, Label: history.InFunction}, func(s *session) error {
+			_, err := c.count(s, bin, "SELECT * FROM {bins}_"+name+"($1)", []string{"{bins}", "bills"})
+			return err
+		})
+	}
+	switch c.rand.IntN(10) {
 	case 0:
 		c.do(&history.Op{Kind: history.Tally}, func(s *session) error {
 			_, err := c.count(s, bin, "SELECT ("+strings.Join([]string{counters[tables[0]], counters[tables[1]]}, "), (")+")", tables)
@@ -58,6 +64,10 @@ func (c *client) watch() {
 			}
 			return err
 		})
+	case 2:
+		inFunction(history.Tally, "at_once")
+	case 3:
+		inFunction(history.Watch, "in_turn")
 	default:
 		c.do(&history.Op{Kind: history.Watch}, inTurn)
 	}
