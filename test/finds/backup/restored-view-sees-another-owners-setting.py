@@ -1,7 +1,7 @@
 #!/usr/bin/python3
-# Expected to fail.
 """One role has a custom setting. Other roles' materialized views go by its absence, and are refreshed after that role's view: they read it, or their owner has a
-custom setting too. They find the setting empty instead of unknown, and are restored with other rows.
+custom setting too. They found the setting empty instead of unknown, and were restored with other rows.
+Each must be right, or be left empty and named by an error, whose advice then fills it.
 
 Cause: a session cannot forget a custom setting, and the script cannot open another, since it may have reset the password.
 """
@@ -26,5 +26,10 @@ with plain() as database, plain(PORT + 198) as server:
     with adopted(database) as c:
         c("backup", c.dir / "all.sql")
         dsn, done = restore(server, "restored", c.dir / "all.sql")
+    left = [view for view in VIEWS if f"REFRESH MATERIALIZED VIEW public.{view}: it may go by the absence of app.tenant" in done.stderr]
+    unfilled = [view for view in VIEWS if connect(dsn).execute("SELECT NOT ispopulated FROM pg_matviews WHERE matviewname = %s", [view]).fetchone()[0]]
+    for view in left:
+        connect(dsn.replace("app@", f"{VIEWS[view][0]}@")).execute(f"REFRESH MATERIALIZED VIEW {view}")
     wrong = {view: got for view in VIEWS if (got := answer(connect(dsn), f"TABLE {view} ORDER BY 1")) != expected[view]}
-    verdict(done.returncode == 0 and not wrong, f"expected the same rows in each view, got {wrong} and {done.stderr!r}")
+    verdict(not wrong and unfilled == left and set(left) <= {"with_other_setting", "over_anns"} and (done.returncode != 0) == bool(left),
+            f"expected the same rows in each view, got {wrong}, with {unfilled} unfilled and {done.stderr!r}")

@@ -8,7 +8,7 @@ CONTROL=1 leaves the change of the group out."""
 import re
 import time
 
-from feedkit import logical
+from feedkit import logical, until
 from psycopg.conninfo import conninfo_to_dict
 from rig import CONTROL, answer, connect, plain, verdict
 
@@ -33,6 +33,7 @@ with plain(settings="-c wal_retrieve_retry_interval=200ms -c wal_receiver_status
         subscriber.execute(f"ALTER SUBSCRIPTION {name} REFRESH PUBLICATION")
     time.sleep(3)
     app.execute("INSERT INTO stays VALUES (1); INSERT INTO leaves VALUES (1); INSERT INTO joins VALUES (1)")
-    time.sleep(4)
+    until(lambda: answer(subscriber, "SELECT 1 FROM stays, leaves, joins"))
+    time.sleep(4)  # for a second copy
     got = {table: len(answer(subscriber, f"TABLE {table}")) for table in ("stays", "leaves", "joins")}
     verdict(set(got.values()) == {1}, f"each table has one row, and the subscriber has {got}; warnings: {c.status()['warnings']}")

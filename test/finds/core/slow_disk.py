@@ -1,4 +1,4 @@
-"""A preloaded library that slows a node's disk while a file is beside its data directory. It needs gcc."""
+"""A preloaded library that slows a node's disk while a file is beside its data directory, or once for a file in it. It needs gcc."""
 import contextlib
 import os
 import pathlib
@@ -11,7 +11,7 @@ LIBRARY = r"""
 #include <unistd.h>
 static void linger(const char *flag) { if (access(flag, F_OK) == 0) usleep(MS * 1000); }
 int fsync(int d) { linger("../slow-syncs"); return syscall(SYS_fsync, d); }
-int fdatasync(int d) { linger("../slow-syncs"); return syscall(SYS_fdatasync, d); }
+int fdatasync(int d) { if (unlink("stall-once") == 0) usleep(MS * 1000); linger("../slow-syncs"); return syscall(SYS_fdatasync, d); }
 ssize_t pwrite(int d, const void *from, size_t n, off_t at) { linger("../slow-writes"); return syscall(SYS_pwrite64, d, from, n, at); }
 """
 

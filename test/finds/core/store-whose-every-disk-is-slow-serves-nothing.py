@@ -1,5 +1,4 @@
 #!/usr/bin/python3
-# Expected to fail, by a race.
 # Judges time.
 """A store goes on serving while each of its nodes takes 400 ms for an fsync."""
 import os

@@ -77,7 +77,7 @@ def judge(shown: dict[str, int]) -> None:
     wrong.extend(f"{table} gives {id} again" for table, id in shown.items() if draw(app, table) <= id)
 
 
-with cluster("shared,s1", routers=1) as c, ThreadPoolExecutor(8) as pool:
+with cluster("shared,s1", routers=globals().get("ROUTERS", 1)) as c, ThreadPoolExecutor(8) as pool:
     dsn, wrong, done = c.routers()[0], [], False
     app = connect(dsn)
     app.execute("CREATE TABLE log (id int);" + "".join(f"CREATE TABLE {t} (id bigint GENERATED ALWAYS AS IDENTITY {o} PRIMARY KEY, n int);" for t, o in OPTIONS.items()))

@@ -23,7 +23,7 @@ with cluster("shared,s1", nodes=1, routers=1) as c, plain() as target:
     for move in range(1, MOVES + 1):
         mover = subprocess.Popen([CLEAVE, "move", "orders", "--to", "shared", "--rows-per-second", "4000"],
                                  env=c.env, stdin=subprocess.DEVNULL, stdout=subprocess.DEVNULL, stderr=subprocess.DEVNULL)
-        assert until(lambda: (g := c.status()["groups"][0])["phase"] == "following" or g["phase"] == "copying" and g["rows_copied"])
+        assert until(lambda: any(g["phase"] == "following" or g["phase"] == "copying" and g["rows_copied"] for g in c.status()["groups"]))
         if CONTROL:
             mover.wait()
         deadline = time.monotonic() + 60

@@ -24,14 +24,15 @@ with cluster("shared,s1") as c:
     c.split("billing", "invoices,payments", "s1")
     for warm in (100, 101):
         writer.execute(f"INSERT INTO orders VALUES ({warm}); INSERT INTO invoices VALUES ({warm})")
-    router = c.pids("router-1")
+    router, decider = c.pids("router-1"), connect(c.primary("shared")["dsn"])
     results = []
     for key, check in enumerate(["COMMIT", "SET CONSTRAINTS ALL IMMEDIATE", "COMMIT"]):
         writer.execute(f"BEGIN; INSERT INTO orders VALUES ({key}); INSERT INTO invoices VALUES ({key})")
         client.execute(f"BEGIN; INSERT INTO payments VALUES ({key})")
         commit = threading.Thread(target=answer, args=(writer, "COMMIT"))
         commit.start()
-        time.sleep(0.09)
+        while commit.is_alive() and not decider.execute("SELECT FROM pg_stat_activity WHERE wait_event = 'PgSleep'").rowcount:
+            time.sleep(0.005)
         if not CONTROL:
             c.paused += router
             send(router, signal.SIGSTOP)

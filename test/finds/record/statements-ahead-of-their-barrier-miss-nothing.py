@@ -13,10 +13,13 @@ from rig import answer, cluster, connect, verdict
 
 REPLICA = "SET LOCAL session_replication_role = replica; "
 LINES = "SELECT count(*) FROM line WHERE account = @"
+ELSEWHERE = "WHERE id = 1500"  # such an update's commit must not show ahead of the other transaction
 # (what the client has done in its transaction, the other's write, the client's statement, its answer). Account @ has a balance of 0, and -@ does not exist.
 TRIES = [
     ("", "INSERT INTO line VALUES (@)", LINES, [(1,)]),
     ("BEGIN", "INSERT INTO line VALUES (@)", LINES, [(1,)]),
+    ("", "UPDATE account SET balance = 3 WHERE id = @", "SELECT balance FROM account WHERE id = @", [(3,)]),
+    ("", "INSERT INTO line VALUES (2, @)", "SELECT account FROM line WHERE number = @", [(2,)]),
     ("", "INSERT INTO line VALUES (@)", "SELECT 1 / count(*) FROM line WHERE account = @", [(1,)]),
     ("BEGIN", "INSERT INTO line VALUES (@)", "SELECT 1 / count(*) FROM line WHERE account = @", [(1,)]),
     ("BEGIN", "INSERT INTO line VALUES (@)", "SELECT count(*) FROM line JOIN account ON id = account WHERE id = @", [(1,)]),
@@ -34,6 +37,9 @@ TRIES = [
      REPLICA + "INSERT INTO line VALUES (@000)", LINES + "000", [(1,)]),
     ("BEGIN; INSERT INTO account VALUES (@000)", "INSERT INTO line VALUES (@)", LINES + "000", [(0,)]),
     ("BEGIN; INSERT INTO account VALUES (@000)", "INSERT INTO line VALUES (@)", "UPDATE account SET balance = 1 WHERE id = @000", "UPDATE 1"),
+    ("", "INSERT INTO line VALUES (@)", f"UPDATE account SET balance = @ {ELSEWHERE}", ("UPDATE 1", [(0,)])),
+    ("BEGIN; SELECT FROM seen", "INSERT INTO line VALUES (@)", f"UPDATE account SET balance = @ {ELSEWHERE}", ("UPDATE 1", [(0,)])),
+    ("", "UPDATE account SET balance = 3 WHERE id = @", "UPDATE account SET balance = balance - 2 WHERE id = @", "UPDATE 1"),
 ]
 
 with cluster("shared,s1") as c:
@@ -59,6 +65,9 @@ with cluster("shared,s1") as c:
         owner.execute(f"BEGIN; {write}; SELECT pg_advisory_xact_lock({serial}); PREPARE TRANSACTION 'cleave:1:{era:x}:{serial:x}:1:{2**64 - 1:x}:1:shared'".replace("@", str(key)))
         decider.execute("INSERT INTO cleave.decisions VALUES (%s, %s, true, 's1')", (era, serial))
         got = answer(client, statement.replace("@", str(key)))
+        if statement.endswith(ELSEWHERE):
+            client.execute("COMMIT")
+            got = got, owner.execute("SELECT count(*) FROM pg_prepared_xacts").fetchall()
         answer(client, "ROLLBACK")
         client.execute("DELETE FROM line WHERE false")  # whose barrier finishes it
         return got

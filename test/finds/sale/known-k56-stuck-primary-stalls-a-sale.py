@@ -24,6 +24,7 @@ CASES = {
     "senders": ("senders", "s1", False),
     "killed-source": ("kill", "s1", True),
     "paused-source": ("pause", "s1", True),
+    "stuttering-source": ("stutter", "s1", True),
     "killed-target": ("kill", "s3", True),
     "paused-target": ("pause", "s3", True),
     "postmaster-target": ("postmaster", "s3", True),
@@ -59,6 +60,11 @@ def run(name: str) -> bool:
         if not CONTROL:
             c.paused += pids
             send(pids, signal.SIGKILL if fault == "kill" else signal.SIGSTOP)
+            for _ in range(5 * (fault == "stutter")):
+                time.sleep(0.55)
+                send(pids, signal.SIGCONT)
+                time.sleep(0.005)
+                send(pids, signal.SIGSTOP)
         got = load.result()
         if flips:
             flip.kill()

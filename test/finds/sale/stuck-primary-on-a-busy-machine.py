@@ -1,5 +1,5 @@
 #!/usr/bin/python3
-# Expected to fail, by a race.
+# Judges time.
 """A write waits under 2 s for a primary that sends no log, although its machine is short of CPU.
 
 Short pauses of its supervisor stand for that shortage, and the control leaves them out.

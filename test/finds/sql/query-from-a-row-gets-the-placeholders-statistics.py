@@ -1,5 +1,5 @@
 #!/usr/bin/python3
-"""A function runs the queries that a table holds. One that reads reltuples or pg_stats of a moved table is answered from the placeholder, with no error.
+"""A function runs the queries that a table holds. One that reads reltuples of a moved table is answered from the placeholder, with no error.
 
 Breaks the rule of one PostgreSQL's answer. Cause: no router sees that text, and no function gives those columns, which the store could have refuse.
 CONTROL=1 leaves the table in the first store."""

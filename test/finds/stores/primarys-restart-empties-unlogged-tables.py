@@ -4,14 +4,14 @@ import os
 import signal
 
 from helpers import until
-from rig import CONTROL, answer, cluster, connect, verdict
+from rig import CONTROL, answer, cluster, connect, recorded_pid, verdict
 
 with cluster("shared", routers=1) as c:
     dsn = c.routers()[0]
     connect(dsn).execute("CREATE UNLOGGED TABLE carts (id int PRIMARY KEY); INSERT INTO carts VALUES (1)")
     node = next(n for n in c.nodes("shared") if (n["role"] == "primary") != CONTROL)
     os.kill(node["pid"], signal.SIGTERM)
-    until(lambda: all(n.get("pid") != node["pid"] for n in c.nodes("shared")), 30, "the node does not stop")
+    until(lambda: not recorded_pid(c.dir / "pids" / node["name"]), 30, "the node does not stop")  # it falls silent before it ends
     c.start(node["name"])
     until(lambda: c("status", "--check-members", check=False).returncode == 0, 60, "the node does not rejoin")
     rows = answer(connect(dsn), "TABLE carts")

@@ -18,4 +18,4 @@ with cluster("shared,s1", routers=1) as c:
     if rows != [(1,)] or "public.carts" not in refusal or c.primary("shared")["name"] != before:
         verdict(False, f"the table has {rows}, and the command said {refusal!r}")
     c("switchover", "shared", "--discard-unlogged")
-    verdict(c.primary("shared")["name"] != before, "it was refused, and then done on request")
+    verdict([n["name"] != before for n in c.nodes("shared") if n["role"] == "primary"] == [True], "it was refused, and then done on request")
