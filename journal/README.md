@@ -11,6 +11,7 @@ One entry for each design decision: the problem, the options with their numbers,
 | [outbox](outbox.md) | How do changes reach the follower, through failovers and without a replication slot? |
 | [backfill](backfill.md) | How are rows copied while they change? |
 | [pages-once](pages-once.md) | What does a large table cost to move and to follow, and what bounds each step? |
+| [big-table](big-table.md) | How are 900 million rows to be moved and checked on one machine, and what holds a copy back? |
 | [giving-way](giving-way.md) | What may cancel an index build, and how does a backlog drain beside DDL? |
 | [verify](verify.md) | How are two copies compared that are never equal at one moment? |
 | [fence](fence.md) | How does a store refuse a write under an old epoch? |
@@ -20,12 +21,14 @@ One entry for each design decision: the problem, the options with their numbers,
 | [felt](felt.md) | What does a sale feel of its cold start, of new groups and of a flip? |
 | [foretold-flips](foretold-flips.md) | Why were orders slow long after a flip's stall, and what can be done before it? |
 | [after-a-flip](after-a-flip.md) | What does a busy sale still wait for around a flip? |
+| [unfelt-splits](unfelt-splits.md) | Can a sale go through a split without feeling it? |
 | [open-in-moves](open-in-moves.md) | What is still open in moves and stores, and what was tried? |
 | [crowds](crowds.md) | How does a flip get past a queue that no hold can drain? |
 | [mixed-traffic](mixed-traffic.md) | What did writes wait for in a large schema under mixed traffic? |
 | [renewals](renewals.md) | How does a slow order keep its place at a hot row? |
 | [slack](slack.md) | What if a failover falls in a flip? |
 | [felt-migrations](felt-migrations.md) | Why do other tables feel a migration? |
+| [lasting-plans](lasting-plans.md) | How does a router keep its plans through a migration? |
 | [catalog-pieces](catalog-pieces.md) | How does a router learn of DDL without reading the whole schema? |
 | [hidden-work](hidden-work.md) | How does a refusal get past a function's handlers, and its DDL to the other stores? |
 | [overtaken-statements](overtaken-statements.md) | How does a router learn that a migration has overtaken a statement? |
@@ -51,6 +54,7 @@ One entry for each design decision: the problem, the options with their numbers,
 | [router-layout](router-layout.md) | How is the router divided, so that several people can change it at once? |
 | [programs](programs.md) | How does a statement avoid the mechanisms that it has no use for? |
 | [pipelines](pipelines.md) | How can any mechanism's query go in another's round trip, and how do sessions share one? |
+| [listed-updates](listed-updates.md) | What do ordinary transactions still pay for, when no row is hot? |
 | [receipts](receipts.md) | How does a router learn the outcome of a commit whose reply was lost? |
 | [general-path](general-path.md) | Which round trips does a transaction make that its client did not? |
 | [barrier](barrier.md) | How is a reader kept from seeing half of a commit? |
@@ -94,6 +98,7 @@ One entry for each design decision: the problem, the options with their numbers,
 | [order-costs](order-costs.md) | Where do a batched order's round trips and CPU go? |
 | [company](company.md) | How do a crowd's orders share their trips and batches? |
 | [where-time-goes](where-time-goes.md) | Where does the time of a sale day at full size go, and how far is it from the limit? |
+| [targets](targets.md) | Which of the sale day's targets hold, and what did each run give? |
 | [sale-day](sale-day.md) | What limits a sale day, and a flip in it? |
 | [day-costs](day-costs.md) | What did a sale day spend its CPU and its hot row's time on, for nothing? |
 | [queue](queue.md) | How do batches keep their pace through a cold start, a schema change and a flip? |
@@ -114,7 +119,9 @@ One entry for each design decision: the problem, the options with their numbers,
 | [strides](strides.md) | Can fired updates share a statement? |
 | [trips-ahead](trips-ahead.md) | Can a borrower's row be spared the trips that its client did not make? |
 | [guests](guests.md) | How do amendments and restocks keep out of a sale's way? |
+| [locking-checkouts](locking-checkouts.md) | How do checkouts that lock their stock get through a split? |
 | [stay](stay.md) | How short can a holder's stay on a hot row be? |
+| [own-tickets](own-tickets.md) | Why did a sale day tip over with a third of its cores idle? |
 | [allotments](allotments.md) | Can a blind update be answered with no trip to the store? |
 | [small-pools](small-pools.md) | Why did a small sale stall on a stock PostgreSQL? |
 | [written-once](written-once.md) | Which logic was written twice, and why do calls to a coordinator not use gRPC? |
@@ -122,9 +129,12 @@ One entry for each design decision: the problem, the options with their numbers,
 | [barrier-traffic](barrier-traffic.md) | Why did the peak day pass a barrier for every statement? |
 | [heat](heat.md) | When is a table hot? |
 | [logins](logins.md) | How do many routers keep from burying a slow store, and one full store from refusing another's clients? |
+| [hundred-routers](hundred-routers.md) | What does a sale through a hundred routers wait for, and why did its orders fail? |
 | [many-routers](many-routers.md) | What does a store pay for each router, and what happens in an overload? |
-| [routers-on-machines](routers-on-machines.md) | Does throughput grow with 25 routers on machines of their own? |
-| [peak-day](peak-day.md) | Does the peak day hold on separate machines? |
+| [routers-on-machines](routers-on-machines.md) | Does throughput grow with 25 and 100 routers on machines of their own? |
+| [peak-on-one-machine](peak-on-one-machine.md) | What do the slowest statements of `shop peak` wait for? |
+| [next-segment](next-segment.md) | Can a new log segment be made before commits wait for it? |
+| [peak-day](peak-day.md) | Does the peak day hold on separate machines, and how far is each target of scale? |
 
 ## Faults
 
@@ -132,7 +142,7 @@ One entry for each design decision: the problem, the options with their numbers,
 | --- | --- |
 | [failover](failover.md) | How does a store replace its primary and lose nothing? |
 | [restarts](restarts.md) | What spares clients a router that is stopped or cut off? |
-| [slow-node](slow-node.md) | When is a slow primary replaced? |
+| [slow-node](slow-node.md) | When is a slow primary replaced, and how does a store serve from slow disks? |
 | [leases](leases.md) | How do routers know the primaries and the owners? |
 | [lost-router](lost-router.md) | What does a lost router cost the others? |
 | [control-restart](control-restart.md) | How does a control member return with an old or empty disk? |
@@ -144,7 +154,9 @@ One entry for each design decision: the problem, the options with their numbers,
 | [unlogged](unlogged.md) | How do unlogged tables outlive their primary's restart? |
 | [stall](stall.md) | Which steps add up to a stall? |
 | [audit](audit.md) | Did the promises hold in an outside audit of 0.2.0? |
+| [generated-lists](generated-lists.md) | How do the manual's lists of refusals stay complete? |
 | [excused-differences](excused-differences.md) | Which differences does the manual still excuse? |
+| [chance](chance.md) | Which tests could fail by chance, and why? |
 | [unexplained](unexplained.md) | What failed once with no known cause, and what has not been tried? |
 | [machines](machines.md) | What broke first on separate machines? |
 | [contradictions](contradictions.md) | Where did the documents disagree, and which was right? |

@@ -11,7 +11,7 @@ orders were only deferred it saw nobody, held the group, and backed off 25 times
 | Option | Verdict |
 | --- | --- |
 | Hold until the queue has drained | 1.3 s of hold and a failover pass the 2 s of P5. Not built. |
-| Narrow the group's door beforehand, so that orders wait outside it | It fails nobody, but the router cannot tell at an order's first statement that it will queue. Every other writer of the group would wait too. Not built. |
+| Narrow the group's door beforehand, so that orders wait outside it | It fails nobody, but the router cannot tell at an order's first statement that it will queue. Every other writer of the group would wait too. [Built later](locking-checkouts.md#refusals), for queues that the row can serve. |
 | Shorten the queue's patience while a flip waits | Refused clients come straight back, so the stores would do several times the work for as long as that lasts. Not built. |
 | Let open orders cross the flip | [Weighed before](rush.md#flips), and too large for this. |
 | **Refuse the waiters, once, in the hold** | Chosen. The queue was refusing two orders in seven anyway. |

@@ -31,11 +31,32 @@ The guard cannot record that itself, since `ANALYZE` undoes settings and allows 
 
 It opens no table and plans nothing, so no guard can see it. Counting locks around all dynamic SQL was tried first. A read of `pg_locks` took 1.0-1.3 ms, and two would double the cost of a trigger that fills in a template.
 So locks are counted when the text is out of sight, or some function has a `LOCK`. `ACCESS SHARE` counts only beside the word, because `LIKE` and other looks at a definition take it too. So do the two `ROW` modes once the transaction has run DDL.
-A procedure that commits drops its locks before they are counted. To refuse it for the word would also refuse one that locks its own store's table.
+A procedure that commits drops its locks before they are counted. To refuse it for the word would also refuse one that locks its own store's table, so it [goes by the names in sight](bugs/procedure-that-commits-locks-only-the-placeholder.md).
 `CREATE INDEX IF NOT EXISTS` can take a `SHARE` lock and leave no record of DDL, so that mode too counts only beside the word, once the transaction has run that command.
 Counting is dearer than it seemed: on a busy machine, a call that fills in a template took 19-27 ms with it and 14-18 ms before.
 
 ## The columns of pg_class
 
-A read guard on `pg_class` would see the text. It was not built: from reading `RelationReloadNailed`, a backend never lists that catalog's statistics objects again, so it would miss a new guard and fail on a dropped one.
-The router searches strings and arguments instead, and [text from a row](bugs/query-from-a-row-gets-the-placeholders-statistics.md) stays open.
+No function gives them, so the router searches strings and arguments. `pg_stats` was first taken for the same case, but that view calls `row_security_active`, which can have a support function.
+
+## What no store can see
+
+Two wrong answers are left, both with a text that no router sees: [a read of those columns](bugs/query-from-a-row-gets-the-placeholders-statistics.md), and a `LOCK` that is weak or that a commit drops.
+`experiments/hidden-text/try.py` tries each candidate on a plain server. PostgreSQL 15 and 18 gave the same outcomes.
+
+| Candidate | For | Outcome |
+| --- | --- | --- |
+| Ask afterwards which catalogs it has locked | columns | `reltuples` and `relkind` leave the same lock. To refuse it fails every dynamic look at the schema. |
+| Ask afterwards for weak locks on placeholders | `LOCK` | `pg_get_viewdef`, and a `WITH` query that is never read, leave the same lock and have right answers. After a procedure's commit there is no lock and no count. |
+| Count locks in a deferred trigger | `LOCK` | It fired at one of five commits. Nothing can arm it between them. |
+| Another `relkind` for placeholders | `LOCK` | `f`, `m` and `c` each fail the `LOCK`, but a handler catches that. No key can refer to the table, and `pg_tables` loses it. |
+| Hold the placeholders' locks meanwhile, and cancel who waits | `LOCK` | Other sessions' DDL and `pg_get_viewdef` wait too, as long as the procedure runs. |
+| Revoke the columns | columns | A superuser is not bound. Every other role is refused its own store's tables too, in any query. |
+| Copy the owner's figures into the placeholder's row | columns | A `GRANT` beside the copy failed with `XX000`, and `VACUUM` set the figure to 0. By reading, a copy also lags each autovacuum, so a function would get an older figure than its session has just been shown. |
+| A read guard on `pg_class` | columns | A connection that had read that catalog before missed the guard. One that had seen it failed every query on `pg_class` once it was dropped, even after `DISCARD ALL`, so cleave could not be removed. A view passes it. |
+| An empty child of `pg_class`, whose check is the guard | columns | It catches the plain query. A view, `SELECT *` and `ONLY` pass, since it sees only words. It adds a row to `pg_inherits`, and added 14-38% to a query of `information_schema` on a busy machine. |
+| Wrap the output function of `text`, which `EXECUTE` calls | both | It sees every text before it runs. But a feed's stream ends with an error, `SET TRANSACTION` fails after `SHOW`, and 10,000 texts take 3.6-4.6 times as long to read. A view passes it. |
+| Have `check` block the move, or refuse all such code | both | A right program and a wrong one differ only in a row, which can be written after the move. So it would stop every job that runs stored commands. A search of the rows [misses an encoded text](bugs/encoded-query-keeps-a-shared-xmin.md). |
+
+One was not tried: to put a guard around each `EXECUTE` in the code itself. The first store's `pg_proc` is what clients and dumps read, so it would change their answers, and both scripts run there.
+The child of `pg_class` would narrow the first bug and not close it. It was left for its risk to every query on the catalog.

@@ -32,7 +32,7 @@ Each column is a run of 60 s on one quiet machine with 32 cores.
 | Most backends; on standbys | 5,631; 822 | 3,244; 30 | 3,296; 285 |
 | Routers' CPU, s | 868 | 699 | 699 |
 
-The failed orders were not traced. The suspect is an order whose ticket was passed while it waited a second for a login. The rest of 200 ms came after these runs, and so did giving each of `dev up`'s many routers fewer threads. Neither is measured.
+The failed orders were [traced later](hundred-routers.md). The rest of 200 ms came after these runs, and so did giving each of `dev up`'s many routers fewer threads. Neither is measured.
 
 The aims of a p99 of 200 ms and 1,000 backends are **missed**. The floor of this design is 1,200: each router needs three connections to each of four stores, for its lease, its own queries and its clients.
 

@@ -113,4 +113,27 @@ Pass 17 tried 0af667eb for 50 minutes, and pass 18 its fixes, for about 35. Two 
 The record of pass 17 had about 114,000 operations, 100 faults and 89 flips and reversals, a part of it on PostgreSQL 18. It broke no rule on data or answers, and six restored points were each one moment. Its checker caught 14 planted faults.
 On its saturated cores writes stalled for up to 18 s. In another run a listener that was cut off three times missed 22 notifications, [as one does while it connects again](bugs/listener-hears-past-a-gap.md). The repairs that followed pass 18 have had no new tester.
 
+Pass 19 read most of the last fixes before 19077eef, and tried them and the next day's for an hour, on PostgreSQL 15 and saturated cores. It found no lost data.
+It found [a panic](bugs/refused-key-behind-a-before-trigger-ends-the-session.md), which a fix had caused, and [a cancel that came as `40001`](bugs/cancel-while-a-store-is-readied.md). It traced [the savepoint that a cancel lost](bugs/cancel-beside-ddl-loses-a-savepoint.md).
+
+| What it tried | Result |
+| --- | --- |
+| [A holder's skipped barriers](locking-checkouts.md), in 42 more cases while a commit is seen only in its decider: operators, casts, domains and defaults that read, weaker locks, aliases and joins of its own rows | All as on one PostgreSQL |
+| [Guests](own-tickets.md) beside batches and tickets, in five runs: 48,000 orders, over 5,000 guests, and 55 pauses, kills, flips and migrations. Each guest compared its row with the orders and their ids. | Nothing acknowledged was lost, and no audit failed. One guest counted 23 orders too many; see below. |
+| 512 `REPEATABLE READ` audits, beside killed and paused coordinators and routers | Each was one moment. |
+| About 5,000 cancels of ten kinds of statement, beside migrations | No failed write was applied, and no acknowledged one lost. |
+| 156 pipelines of parents and children with a refusal, and six changes of a key beside a new child | All as on one PostgreSQL |
+| 1,600 generated writes with failing rows and triggers across stores, and 15 definers' functions | The panic, and the differences below |
+
+These are left, and have no script:
+
+- A router was paused in the run with that count, and a guest's backend was ended. Whether it was that guest was not recorded. Forcing it gave such a count in one of four tries:
+  a query in another store is answered before the router learns that the lock is gone. The next statement gets `40001`, so nothing is committed.
+- A write that fails can lack its `AFTER` triggers' notices, or have those of rows that PostgreSQL would not have reached: 35 of the 1,600. In two, with two keys violated, `23503` named a partitioned table in place of its partition.
+  One `MERGE` gave another row's error. Its join may have had another order, and with nested loops alone none did.
+- A procedure that commits a dynamic `LOCK` gets `0A000` if an unused argument names another store's table. Two other needless refusals were fixed.
+  That fix let `LOCK a, ONLY b` and `LOCK a *` take the placeholder again, which is mended. A comment inside the `LOCK` still would, by reading.
+- By reading, a checkout's second at [the entrance](../internal/hot/entrance.go) can be followed by a flip's stall and the wait for its row. That leaves P5 a second for both, and too little for a failover.
+  It needs holders that are far behind. It was not timed.
+
 **Every pass found new bugs, so more are to be expected.** No record of 500 faults has been made after the last fix. Nobody has tried monotonic clocks that drift.

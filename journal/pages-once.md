@@ -43,7 +43,7 @@ Logical replication's half of these runs failed: its subscription was in a store
 | Logical replication | 18.4 | 3.94 | 8; 9 |
 | cleave | 21.4, and 7.7 to verify | 1.25 | 7; 13 |
 
-**So half of its time has not been shown.** 900 million rows have not been run.
+[A big table](big-table.md) goes on from here, with another governor and other bounds.
 
 ## Bounds
 

@@ -83,3 +83,111 @@ The record of six of those runs has 3 million operations. P1, P3, P4, P6 and P7 
 | Migrations | One took 4-14 s, and held its table in every store meanwhile. |
 
 A wrong guess was that the audits alone were to blame. Without them the sale still took over a second.
+
+## The fourth cluster
+
+The question is the third's, which its hosts kept it from answering. Since then connections keep to one kind of work, a migration drops only the plans that it concerns, and many routers' acknowledgments go through a coordinator.
+
+**The mix alone held at 20,400 a second. The whole day held at no rate.** There were 48 machines with 260 cores, 2 ms apart, at commit 515726ad, for 16 minutes. Six groups were finished and three reversible.
+A loop that never sleeps lost under 25% to any host, so no machine was replaced. That was the wrong test: under the load most machines waited for their hosts about as long as they ran, and the worst for 43-59% of the time.
+Each line is one run on 12,000 connections, and the times are one generator's of six: the median, and then the p99, in ms.
+
+| Offered | Besides the mix | Point read | Order | What else |
+| --- | --- | --- | --- | --- |
+| 9,000/s | 18 audits a second | 8; 46 | 101; 198 | Another generator's orders had a p99 of 691, as a slow primary was replaced. |
+| 20,400 | Nothing | 15; 101 | 143; 534 | No error, and the slowest took 735. |
+| 20,400 | 41 audits a second | 9; 563 | 236; 935 | Audits took 8.8 s, and 0.1% of the reads were refused. |
+| 36,000 | Nothing | 46; never | 8,953; 10,347 | 4% of the reads were refused. |
+| 9,000 | Audits, probes, migrations, three reversals and a flip | 11; 1,049 | 292; 8,506 | Stalls were 215-530 ms, after up to seven tries. Orders fell 8 s behind once they flipped to a primary on a slow host. |
+| 20,400 | Six flips, and a primary that loses power | 32; never | 322; 2,789 | Stalls were 86-427 ms. The first store refused 5% of the reads while it had a second group, and 147 orders failed at the power loss. |
+
+The first two runs are left out: a primary was replaced by a standby with two cores. The record of all but the last run has 3.9 million operations. P1, P3, P4, P6 and P7 held, **P5 broke**, and P2 was not tested.
+
+| What stands in the way | Evidence |
+| --- | --- |
+| An audit's cut closes every store's gate for as long as the slowest store takes | With audits, 6-12 backends of each store were at its gate, and a read's p99 was five times that without. No primary was over half busy. |
+| A flip waits for the slowest of ten routers | Every try that backed off named routers that had not answered in time. |
+| Barriers all help a slow store at once | It logged up to 150 needless `COMMIT PREPARED` a second, and 20 logins that were given up in their handshake. |
+| Slow hosts look like failures | Three primaries were replaced with no fault. |
+
+A lease that a slow primary cannot renew is logged with the error of another node, which is down. That misled the search.
+
+## The fifth cluster
+
+The question: what is the highest rate at which the whole day keeps P1-P7, P2 included, and which step stalls above it? No cluster has yet run it at a rate that holds, or judged a power loss with direct writers.
+One machine can neither carry the rate nor lose power in part. The fourth cluster's size is kept, but two standbys share a machine of six cores, so that a promoted one can carry its store.
+
+No rate held on ten stores, where some host was always slow. So a second question follows, on the 20 steadiest of those machines: does the day hold with four stores and three routers, and up to what rate?
+
+**The whole day held once, at 2,500 a second. P1-P4, P6 and P7 held in all eleven runs, up to 15,000.** The build was 19077eef, on AMD EPYC machines 2 ms apart. Primaries and routers had 8 cores.
+
+Each line is one run of 110 s from idle pools, reached in 20 s, on 12,000 connections. It has 110 audits a second, a migration every 5 s, the probes and direct writers. Three groups, copied beforehand, are reversed and flipped in turn,
+which made four to eight hand-overs with stalls of 110-511 ms. At 54 s the primary of `inventory` is cut off and loses power, and it starts again 12 s later. P5 was applied to every moment, and to the migrations themselves.
+Times are the median and the p99, in ms. "Withheld" is the worst primary's stolen time: over the run, and in its worst 4 s.
+
+| Stores, routers | Offered | Point read | Order | No order at the loss, s | Withheld, % | P5's failed checks |
+| --- | --- | --- | --- | --- | --- | --- |
+| 10, 8 | 5,000, with ten audits a second and no probes or migrations | 8; 172 | 191; 1,869 | 1.5 | 35; 66 | 93 |
+| | 5,000 | 8; 181 | 150; 4,654 | 2.0 | 25; 66 | 3,408 |
+| | 5,000, with four machines replaced | 9; 146 | 116; 2,619 | 3.7 | 32; 61 | 647 |
+| | 5,000, with `pool.size: 16` | 8; 1,893 | 160; 4,493 | 3.7 | A router, 57; 75 | 2,829 |
+| | 2,500 | 9; 260 | 121; 1,705 | 2.1 | 22; 70 | 27 |
+| | 15,000 | 12; 1,713 | 263; 3,347 | 3.4 | 54; 69 | 14,406 |
+| 4, 3 | **2,500** | 7; 88 | 96; 646 | Under 1 | 6; 33 | **None** |
+| | 5,000 | 8; never | 142; 1,973 | 2.7 | 17; 37 | 374 |
+| | 2,500 | 8; 218 | 126; 1,298 | 1.7 | 24; 55 | 59 |
+
+**The run that held had the easiest loss.** The stock had just been reversed, so that primary owned only two other groups, whose writes waited 1.5 s. The two runs after it changed the order, so that it owned the stock.
+No order of the sale failed, but for 278 in the run with small pools. Up to 1.5% of the reads were refused. The other two runs are [below](#slower-growth-after-a-failover).
+
+| Which step stalled | Evidence |
+| --- | --- |
+| **The new primary's cold backends.** This is cleave's own limit, and broke the four stores' run at 5,000. | Routers followed it 1.0 s after the loss. It then started about 300 backends and had no idle core for 2-4 s, with little withheld. `perf` counted 16 s of CPU, a third in page faults and a sixth in planning. Its other writers waited up to 5 s, which the checker excuses during a loss. |
+| A primary whose host gives it two of its eight cores | For 30 s that was `billing`, and orders took up to 6 s with no flip or fault. Twice such a primary was replaced. |
+| Migrations | The median took 1.1-1.4 s with ten stores, and 0.7-0.8 with four. Beside a slow host some took 2-4 s. |
+| A flip to a primary that has just taken over | At 15,000 it was full again, and orders took 4.4 s. One router was losing 57% of its time. |
+| One router's silence towards one store, in the last run | Its lease ran out, and 59 orders took up to 2.4 s. Neither machine was short of CPU. The silence is **not traced**. |
+
+My wrong guess was that slow machines could be picked out. A test that sleeps and works in turn showed 1% withheld on the worst primary, and other machines were slow in each run.
+The second cluster's direct writers had probably failed as the first run's probes did: a node on a network demands TLS.
+
+### Slower growth after a failover
+
+A pool whose users have waited 250 ms opens up to eight connections at once. In `experiments/scale/slow-growth.patch`, one that has lent eight opens one in 150 ms.
+Each line is one run at 5,000 on the four stores, in which the stock's primary was cut off three times and brought back twice. They were not alternated.
+
+| | No order, s | Reads' p99 in those 5 s, s | Reads refused | Backends |
+| --- | --- | --- | --- | --- |
+| As it is | 2.7, 1.7, 2.2 | 3.8, 2.3, 2.3 | 4,443 | 290-325 |
+| With the patch | 1.9, 1.6, 1.9 | 3.9, 3.0, 3.4 | 13,210 | 195-207 |
+
+Its stalls would pass the checker, by making the store's other clients wait longer. So it is not applied. Backends would have to be warm before the loss, or cheaper to warm.
+
+### Cores in use
+
+These are from 10 s before the first flip, and include the network's tunnels. A standby used under half a core, and the first coordinator 1.3-2.1.
+
+| Stores, routers | A second | Primaries | The busiest | Routers |
+| --- | --- | --- | --- | --- |
+| 4, 3 | 2,500 | 8.5 | 2.5 | 4.5 |
+| | 5,000 | 11.5 | 3.4 | 6.1 |
+| 10, 8 | 2,500 | 13 | 2.1 | 7.0 |
+| | 5,000 | 18 | 2.7 | 11 |
+| | 15,000, during a failover | 28 | 4.2 | 17 |
+
+That is about 1.5 cores for each primary and one for each 900 transactions a second, and one for each router and one for each 1,600.
+
+## The targets
+
+Rooflines are on paper. The ratios to one store are the middles of [the benchmarks' ranges](../docs/benchmarks.md#ordinary-transactions) at 5c4c529.
+
+| Target | What holds | Roofline | What limits it |
+| --- | --- | --- | --- |
+| The whole day at 55,000 | 2,500, in one run of three (one of two with four stores). All but P5 at 15,000. | The busiest primary fills 8 cores at about 40,000. A failover takes 1 s and then 16 s of CPU, so 2 s needs 16 cores at 5,000. | Cold backends, and slow hosts |
+| Reads from 25 to 100 routers at 80% of linear | [56-72%](routers-on-machines.md#a-hundred-again) | 100%, if the stores keep up | Stores on slow hosts |
+| `shop peak` at 20,000 on 32 cores, with p99s of 25 and 150 ms | [10,000](../docs/benchmarks.md#the-peak-day) with nine moves and 20 audits a second, at 24 and 187. P5 broke at 14,000. With 110 audits, [10,000](peak-on-one-machine.md#a-rate-that-holds) through three moves. | About 26,000, since 20,000 takes three quarters of the cores | [CPU, the moving store and the cold start](peak-on-one-machine.md#what-stands-in-the-way) |
+| Primaries' CPU at twice one PostgreSQL's | Twice that of one store behind routers. Not measured against one alone. | 1, and a cross-store commit's two further writes | The same |
+| Read, update and collide at 0.75, 0.85 and 0.85 of one store | 0.83, 0.80, 0.92 | 1, less the cores that routers take | [A router's system calls and wake-ups](statement-costs.md#the-roofline) |
+| Block and transfer at 0.6 and 0.3 | 0.6, 0.26 | 0.5-1 for a block, which has twice the hops. A third for a transfer, which has three replicated writes. | Those hops and writes |
+| Join and audit at 0.22 and 0.3 | 0.17, 0.28 | A third for a join, which has three trips. None is worked out for an audit. | [A join's seven statements](joins.md#what-a-join-by-key-costs), and [the rests between cuts](shared-cuts.md) |
+| 500 orders/s through 100 routers at a p99 of 200 ms, with under 1,000 backends | [No such run](hundred-routers.md#on-separate-machines). The best had 977 ms and 1,792. | 1,200 backends | Cold backends, and queues for real locks |

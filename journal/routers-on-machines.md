@@ -1,4 +1,4 @@
-# Does throughput grow with 25 routers on machines of their own?
+# Does throughput grow with 25 and 100 routers on machines of their own?
 
 On one machine all routers share 32 cores with the stores and the load, so more of them can only cost. That shows what a store pays
 for a router, and not whether a router adds anything.
@@ -73,3 +73,25 @@ This is on paper, but the first two began to give way at 100 routers.
 3. **A sale spread over all routers**, since orders share their trips only within one.
 4. **Every announcement.** A flip, a new mark and a schema change each take a write from every router that uses the store, and wait for the slowest.
 5. **Schema changes.** Every router reads each store's types again.
+
+## A hundred again
+
+The question: now that a router's leases go in one stream and logins are paced, do reads grow from 25 to 100 routers at 80% of linear? And do a sale's orders still [fail through 100](hundred-routers.md#result) when no router waits for another's core?
+Both need a core for each router, so the cluster is the last one's, with enough machines for the load.
+
+**They grow by 2.3-2.9 times, which is 56-72% of linear, so the aim is missed.** There were 127 machines with 302 cores, 3 ms apart, at 220cf893. Nine stores were read by 90 clients a router, for 20 s, in this order after a first run of 155,074.
+
+| Point reads a second, 25 routers | 100 | Of linear |
+| --- | --- | --- |
+| 54,992 | 158,238 | 72% |
+| 46,709 | 116,641 | 62% |
+| 55,508 | 125,318 | 56% |
+
+**With 100, the stores were part of the limit.** With 25 the median router was busy or withheld for 93-96% of the time, and with 100 for 62-82%. Judging by its packets, a primary on a steady host answered about 20,000 reads a second on 4.6 of its 8 cores.
+But hosts withheld 30-63% from two to four primaries, which then answered a fifth to a half of that. Three times a primary was replaced with no fault. Load machines were under a third busy, though up to 61% was withheld from them too.
+The base has the other 75 routers' leases to pay for. Those cost a primary about one core, and the first coordinator 1.3. A primary had 680-840 backends.
+
+The figures cannot be set beside the earlier 32%, because the load changed. Each client used to read all stores in turn, so the clients gathered at the slowest: there a read took 440 ms, and 10-80 elsewhere.
+That way, 32 clients a router got 20,146 and 54,764 reads a second, or 68%, and 64 got 40,617 and 83,595, or 51%. Routers were far from full in those. Two runs before them are left out, since a mistake of mine had left most tables in one store.
+
+When a primary was replaced, readers got its backend's warning, "terminating connection due to immediate shutdown command", though their own connections went on.

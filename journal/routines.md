@@ -19,7 +19,7 @@ Waiting is fast enough. It lost on its conditions:
 | --- | --- | --- |
 | Calls and answers cannot be forged | Needs a signature for each, since a definer's backend makes calls | A call has the client's rights, and is no more than the client could send |
 | A lost router leaves no backend waiting, and no handler goes on without an answer | The lock goes with a second connection, which a paused router keeps. A missing answer needs `cleave.doom`. | No backend waits |
-| `REPEATABLE READ` can read an answer; a `STABLE` function has one cut | The first needs a file or a sequence. The second is open. | Answers are parameters. `STABLE` is refused. |
+| `REPEATABLE READ` can read an answer; a `STABLE` function has one cut | The first needs a file or a sequence. The second is open. | Answers are parameters. `STABLE` may have one query. |
 | Flips and the deadlock detector see the wait | A new kind of edge | Each call is an ordinary statement |
 
 What decided it is a fifth: a chain that comes back home finds the backend busy. Every mechanism that sends a query (keys, time, barrier, savepoints) would have had to tunnel through the waiting call.
@@ -47,40 +47,114 @@ The checkout's triggers then run once each, and its function twice. `guessed_cou
 The router decides for each statement, so no step of a move has to. One that decides wrongly fires the trigger itself, which meets the guards and applies nothing.
 It hands over from the start of a move, since a flip could come between its decision and the statement. All of a table's `AFTER` triggers go together, which keeps their order.
 
-## Figures
+## Batching the calls
 
-The checkout as a chain of triggers, and as one function: two of 300 products by Zipf, four stores of three nodes, 16 virtual cores each.
+The checkout as a chain of triggers, and as one function: two of 300 products by Zipf, four stores of three nodes. Each rate is the best of a closed loop, split over unsplit.
 
-| | Triggers | Function |
-| --- | --- | --- |
-| Orders/s, closed loop, one run: unsplit, and split | 1,415 and 163: **0.12** | 1,810 and 206: **0.11** |
-| 100/s through three moves, a reversal and the finishes | p99 138 ms, none failed | p99 107 ms, none failed |
-| The same, while the host kept the cores waiting for 271 s and not 59 | 231 failed | 228 failed |
+At first no call was deferred, and the ratios were 0.12 and 0.11. The busiest product is in about 30% of orders, so 163-206 orders a second meant that each held it for 16-20 ms.
+After its first update an order of the triggers made seven trips to stores and two to its client, and then a commit in four stores.
 
-The aim was 0.3, and is missed. The busiest product is in about 30% of orders, so 163-206 a second means that each holds it for 16-20 ms, and 100 a second leaves little slack.
-On four busy cores that day failed too. In the one such run whose errors were read, all were the queue's `40001` for an overloaded row.
+**The roofline of a holder** is two replicated writes under the lock, against one for the unsplit store: about 0.5 with no other trip. Each trip that remains costs a share of that.
+A call is no more than a client could send, and a client's checkout of this form is batched. So the trips were not trimmed, but moved out from under the lock.
 
-An order holds its row through every later call and a commit in three or four stores. Two replicated writes of 2 ms would allow about 800 a second, or 0.45-0.55; that is an estimate.
-On four busy cores an order of the triggers took 25 ms of CPU, 8.7 of them in the store that ran its five copies. `straight_triggers` came later, and spares three of those. Neither shortcut has been timed by itself.
+| Change | Why | Function | Triggers |
+| --- | --- | --- | --- |
+| None | | 206 of 1,810: 0.11 | 163 of 1,415: 0.12 |
+| Calls are deferred (`deferred_calls`) | Their answers count as sent, so they keep no place in the client's output. | **2,098 of 3,288: 0.64** | Still a holder |
+| An insert's rehearsal gives its triggers their rows | The batch stores rows without firing triggers anyway. One that must run after all has its stand-ins keep silent. | | Still a holder |
+| Such an insert waits behind later updates (`postponed_inserts`) | Its trigger sees its id, and an id between two hot updates makes a holder. | | 614 of 2,162: 0.28 |
+| Unseen ids are drawn at the commit | Tickets take turns at a sequence, from their first draw to their last. Three events spanned eight trips, one of them the client's. | | **1,300 of 2,860: 0.45** |
 
-Next to try: let calls be deferred (7 below), keep a copy as a function so that its plans are cached, and send a function's arguments and result without statements of their own.
+The first row is from 16 virtual cores, and the others from 20 of another machine, so compare ratios. Each is one run. A second run of the last form gave 0.50 (1,554 of 3,102) and 0.37 (931 of 2,548).
+With both shortcuts off, that build gave 0.07 (323 of 4,606) and 0.14 (287 of 1,994). The unsplit rates vary by half between runs.
+At 100 a second through three moves, a reversal and the finishes, no order failed, and the p99 was 40 ms for the function and 216 ms for the triggers.
+The third also took two changes that were not timed apart: a rehearsal may be given a row of a named type, and an `INSERT ... SELECT` from a small transition table becomes a list of values.
+
+**The roofline now.** The function seems bound by the processors: an order took about 12 ms of them on a busy machine, and 20 cores at 2,098 a second have 9.5 for each. Its copy is compiled twice for each.
+The triggers are bound by their turn at the holds' sequence, which spans two rehearsals and a draw. That is inferred from the last change's gain, and was not traced.
+
+**Errors keep their order.** An insert waits only behind an update that is deferred, and so cannot fail. [At first](bugs/postponed-inserts-error-comes-too-late.md) it waited behind any.
+
+## BEFORE triggers
+
+They must answer in mid-statement, which repeating cannot do. So the statement is repeated too.
+
+| Option | Why not |
+| --- | --- |
+| Fetch what the trigger reads beforehand | Its body would still name the placeholder. |
+| Fail at each row that has no answer, roll back and try again | Quadratic, and each try draws the row's ids again. |
+| Run it afterwards, if it only tests | A key's error would come ahead of the trigger's. |
+| **Skip every row once, run the triggers, and write their rows** | Chosen. An insert then names all its values, so no default runs twice. An update's rows stay locked, and are found by their old text. |
+
+A trigger that uses its own table would miss the rows ahead of its own, so it is refused, as is [a statement that would](bugs/before-triggers-run-after-all-rows-are-made.md). The condition has a setting of its own, `cleave.heading`, since a statement that hands over only its `AFTER` triggers must still fire the others.
+
+## The first error
+
+PostgreSQL stops at the first row that fails, and a router takes each step for all rows. So an error stands only once the steps that PostgreSQL takes ahead of it have been taken.
+A write that may have several rows runs under a savepoint. If it fails, the router rolls back and takes the steps that it owes.
+
+| What failed | What is owed |
+| --- | --- |
+| Making a row | The earlier rows' `BEFORE` triggers, and storing those rows |
+| A `BEFORE` trigger | Storing the earlier rows. `cleave.end_row` then stops the statement, so that no key is checked. |
+| Storing a row | Nothing. The later triggers' notices are taken back. |
+| A key's check or cascade | The `AFTER` triggers whose stand-ins have fired by then. For a key between stores, its note shows the place. |
+| A write with `RETURNING INTO`, after two rows | Nothing, and no savepoint is needed: `cleave.note_row` has counted, and the error is `P0003`. |
+
+The error becomes `0A000` where those steps cannot be taken:
+
+- An owed `AFTER` trigger uses the statement's rows, which the rollback has taken away.
+- It fails, and may have come after the violation: a parent was removed across stores, or another key between stores is unchecked.
+- The table's `xmin` has been read, so there is no savepoint.
+- A write with `RETURNING INTO` has stored two rows, and has keys or triggers that PostgreSQL would check for just those.
+- A loop's query fails.
+
+`check` blocks no move for these. Each needs a statement that fails anyway, so no application's working path meets one, unless it relies on catching that error.
+
+Notices ahead of an error can still differ: those of a doubtful trigger are dropped, and those of a third row under `RETURNING INTO` are sent.
+A deferrable unique key is still checked ahead of its own row's trigger whose name sorts between `RI_` and `Unique_`.
+
+Writing a row at a time was not built: it would check keys and fire statement triggers for each. Refusing every such error would have turned a plain violation in a second row into `0A000`.
+**The cost:** a savepoint makes its transaction a holder. So an insert is first offered for deferral, where it cannot fail, and a write by a unique key has none.
+A checkout loses its batch only if it really runs a write of several rows with such triggers while an update is deferred. That was not timed.
+
+## Roles, settings, SQL and sets
+
+- **`SECURITY DEFINER`** is `SET LOCAL ROLE`, so the store decides. Code that [could tell the two apart](bugs/definer-shows-its-owner-as-the-role-setting.md) is refused. To serve a login that is no member of the owner, every path of a statement (joins, keys, stand-ins, batches) would have to run inside a signed definer. That is not built.
+- **A `SET` clause** is `SET LOCAL`, twice. Settings that change a value's text are refused.
+- **A function in SQL** has a copy in PL/pgSQL. A `STABLE` function is served if it has one query, whose snapshot is then the statement's.
+- **A set's rows** gather in the router. PostgreSQL wants each column to have just the result's type, so the router compares the two descriptions, and refuses if they differ.
+- **A partition** has the stand-ins of its own copies of the row triggers.
+
+## Crowds, faults and flips
+
+`TestCrowdsMeetFaultsAndFlips` has four clients take turns at generated code, through a reversal, a flip, a killed and a paused primary, and a restarted router and coordinator.
+One PostgreSQL then repeats the committed transactions in their order, and must give the same answers and rows. A batched sale meets the same faults, and is checked by its sums and the order of its ids.
+
+It has found one difference. PL/pgSQL stops a write with `RETURNING INTO` at its second row, and raises `P0003`. A call writes all its rows, and so met a third one's violation first.
+PostgreSQL gives that too if the failing row is stored first, as a trial of both orders showed. A move does not keep that order, so the generator no longer lets such a write fail. A fixed case has one in which every row fails.
+Where the order is given, as in a list of values, it was [a bug](#the-first-error).
+
+## EverShop
+
+Version 2.2.1 from npm ran unchanged, with one client of its API, which allows 120 requests a minute. Orders and inventory went through moves, flips, a reversal and the finishes, and then coupons, carts and customers through flips.
+Of 78 checkouts, 10 cancellations and 8 products made, changed and deleted, none failed. Stock and coupon counts agreed with the orders, and the shop's subscriber got an event for each.
+
+It needed no `BEFORE` or constraint trigger. But `check` blocked the flips, since it took a trigger's `pg_notify` for one in every store that the statement writes. Its catalog still cannot move: see 2 below.
 
 ## Wrong guesses
 
 - That a statement's keys are checked before its triggers. They are triggers too, in name order and row by row, so a trigger can mend a violation first. One that might is refused.
 - That `FOUND` is set only by a statement that succeeds: [it is not](bugs/handler-misses-found-after-too-many-rows.md).
+- That `LIMIT 0` keeps a function from being opened. The planner inlines one in SQL that is in `FROM`, and met a read guard.
 
 ## What is left
 
-In the order in which real schemas seem to need it:
-
-1. **`SECURITY DEFINER` and `SET` clauses.** Calls need the owner's role, which the client's connection cannot take. Events must then be signed too: today a forged one gains nothing.
-2. **Triggers that a cascade between stores fires, on partitions, or beside a deferrable one.** By reading, those still block EverShop's catalog, and none of its orders' or inventory's.
+1. **`SECURITY DEFINER` for a login that cannot take the owner's role**, which is what such functions are often for.
+2. **Triggers that a cascade between stores fires, that are beside a deferrable one, or that may mend a key.** Those block EverShop's catalog.
    PostgreSQL 18 fires a cascade's triggers as the table's owner. Another role then gets `0A000`, which `check` does not foresee.
 3. **Dynamic SQL.** `EXECUTE` is a call whose text is an argument. What is missing is a verdict for `check`.
-4. **Sets** (`RETURN NEXT`, `RETURN QUERY`), `CALL`, and a call inside a larger statement.
-5. **`BEFORE` triggers.** They must answer in mid-statement, so only waiting, or fetching what they read beforehand, can serve them.
-6. **A transaction that has run DDL.** Its new triggers have no stand-ins until it commits.
-7. **Batches.** A call is never deferred, since a deferred statement keeps a place in the client's output. So these checkouts hold their hot rows.
-8. A router makes stand-ins when it first needs them. That waits up to 2 s behind `CREATE INDEX CONCURRENTLY`, and then gives `40001`. The mover could make them earlier.
-9. The generated code meets flips, but no faults and no second client. EverShop's triggers have been read, and its checkout has not been run.
+4. `CALL`, a body in `BEGIN ATOMIC`, and a call inside a larger statement. `check` finds the last only in a view or in recorded traffic, and so it does a `BEFORE` trigger under `COPY`, `MERGE` or an upsert.
+5. **A transaction that has run DDL.** Its new triggers have no stand-ins until it commits.
+6. A router makes stand-ins when it first needs them. That waits up to 2 s behind `CREATE INDEX CONCURRENTLY`, and then gives `40001`. The mover could make them earlier.
+7. Keeping a copy as a function, so that its plans are cached.

@@ -85,14 +85,53 @@ and a flip's own 0.5 s then leaves P5 no slack. Going below that takes routers t
 
 At 100 ms a flush the store serves. `status` now names the disks, once no heartbeat has been brisk for 3 s and a flush has spanned two readings, and `CleaveSlowDisk` fires.
 
-From 200 ms it still serves little. A renewal waits for up to two flushes on the primary and two on a standby, so it takes 400-800 ms of a lease of 600.
+From 200 ms it served little. A renewal waits for up to two flushes on the primary and two on a standby, so it takes 400-800 ms of a lease of 600.
 
 | Option | Verdict |
 | --- | --- |
-| A longer lease while the disks are slow | The voters must know its length, and it is a flush that would tell them. |
 | Count the lease from a reading of the primary's flushed position, once a standby has received more | It halves the wait, which is enough at 200 ms and not at 400. |
-| Leases with no disk: the row is written without a wait, and the standbys' supervisors promise the primary's to back nobody for 660 ms | It would be whole. It changes the lease's model and the failover's, and what `replicated` in a renewal proves. Not built. |
+| Leases with no disk: the standbys' supervisors promise the primary's to back nobody for 660 ms | Not built. It changes the failover's model, and what `replicated` in a renewal proves. |
+| **A lease of 4 s while the disks are slow** | Chosen. It had been rejected because the voters must know its length. But only the winner must, and it has every replicated row. |
+
+The primary's supervisor writes a row once no heartbeat has been brisk for 0.7 s and two nodes have each just slept through two flushes in a row of 100 ms or more. With one slow disk it waits 3 s, so that a lame primary is replaced first.
+A renewal that finds the row gives a long lease. Whoever waits a lease out looks for it too: an announcer in its `DELETE`, and a new primary behind the door that it shuts to raise sequences.
+No row is written while an older router or node may be at work, since that would not wait. `models/stretch.pml` has the argument.
+
+The longest wait for a write at 400 ms a flush, in one run each on busy cores. A write itself takes 1.2 s.
+
+| | Wait, s | Writes in 21 s |
+| --- | --- | --- |
+| Before | 21 | 0 |
+| The row after 1.4 s, and a renewal that has seen it twice | 5.6 | 14 |
+| After 0.7 s, and a renewal reads it before its commit | 3.6 | 15 |
+
+That last figure was a lucky one. In nine runs the row showed after 1.6-2.0 s, because it waited for the slow disks itself, and the wait was 4.4-5.2 s. It need not: a renewal that has
+seen it commits later in the same log. Now it shows after 1.1-1.2 s, and the wait is 3.6-4.8 s. That also paid for asking for two slow flushes, since
+[one stall was enough](bugs/brief-stall-of-the-disks-slows-a-failover.md). With three it was 4.0-5.2 s again.
+
+The price is a failover of 5 s, and a wait of 4.4 s for a lost router, from then until 7.4 s after the disks have recovered. External stores have no supervisor, and keep short leases.
 
 ## A primary that is lost at peak load
 
-Not solved. The nodes' own share is 0.8 s on four cores under writers that never pause (above), so the rest of a stall of 2-9 s comes after the promotion. That was not measured again.
+Stalls of 2-9 s had been seen, and not traced. So the pooled sale day lost one primary after another, on 20 cores that nothing else used, with four stores of three nodes.
+Each row is one fault. Times are seconds after it, and an order's counts from when it was due.
+
+| Orders/s | Cores busy | Primary | Sealed | Promoted | Routers follow | Slowest order | None over 0.5 s from |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| 2,000 | 59% | orders, paused | 0.70 | 0.77 | 0.81 | 1.01 | 1.3 |
+| 2,000 | 60% | inventory, killed | 0.09 | 0.75 | 0.79 | 1.10 | 1.6 |
+| 2,000 | 54% | shared, paused | 0.69 | 0.74 | 0.78 | 0.92 | 1.2 |
+| 2,500, data in memory | 75% | billing, paused | 0.70 | 0.78 | 0.82 | 1.32 | 2.9 |
+| The same | 70% | inventory, killed | 0.10 | 0.76 | 0.81 | 1.39 | 2.5 |
+| The same | 71% | orders, in a reversal, waking for 5 ms after each 550 | 0.89 | 1.30 | 1.36 | 1.77 | 3.1 |
+
+**So P5 holds on cores that are 70-75% busy,** and nothing was changed for that. The wait for leases is 0.66 s of the 0.8. The votes take 20 ms, the promotion 30-50 ms with the raising of sequences,
+the other standby's stream 25 ms, and the first renewal 10 ms. No replay was behind. What follows is the backlog, which the spare quarter of the cores clears. Orders that were open in the lost store fail with `40001`, and were not run again.
+
+**A run at 2,600/s with data on disk missed.** Other work kept that disk busy, and the median order took 0.5 s before any fault, on cores that were half idle. The promotions came after 0.72-1.39 s as above,
+but the backlog never cleared, and orders took up to 11 s. I take the disk to be the cause, and did not confirm it.
+
+**A stutter in a flip has no slack.** Beside the 1.77 s above, a sale of 200/s that retries its orders had three of 2.01 s. A standby could stop receiving after 300 ms of silence, and go on only when the primary has
+run for a while. No waking would then renew a lease, which would save about 0.4 s. It is not built, since an overloaded primary would stall for longer.
+
+**A cold start,** after a restart of the whole split cluster: the slowest order took 0.52 s at 200/s from 64 clients, and 1.63 s at 2,500/s from 768.

@@ -76,6 +76,8 @@ The hottest row gets 29 amendments a second at 5,000 orders/s, and nearly every 
 
 ## Checkouts that lock
 
+[A later entry](locking-checkouts.md) has their figures on quiet cores, and builds some of the above.
+
 `locking-long` has its rows for 10 round trips of its client's, 8 of its statements' to the stores, and 2 W. One PostgreSQL has the first 10, and W - R.
 So its ceiling is about half of one PostgreSQL's rate. If half of 700 orders a second lock, 100 of those want the hottest row, so a stay must be well under 10 ms. On four busy cores `locking-long`'s was about 20.
 

@@ -14,11 +14,7 @@ These rows of the list of known bugs are neither fixed nor disproved.
 | New | `TestRouterIsReadyForAFailoverAndCostsNothingWhenIdle` once hung after its failover, on an overloaded machine. | The logs show a failover of 0.8 s and no error, and 19 more runs passed. It may have been waiting for the use of a connection that was still being warmed when its one client opened another. |
 | New | After a whole store lost power, checkouts once waited 10.6 s, although it had a primary after 4.5 s. | Not reproduced. That is the time for which a router kept a silent store's connections, which [is now 1.3 s](bugs/router-cut-off-from-one-store-keeps-its-locks.md) if no node answers. |
 | New | A cut that healed just as the election began gave a stall of 2.01 s, in a flip on a saturated machine. | Read, and not changed. The log that then arrives may renew a lease, so the wait for leases must start again. |
-| New | A backend that ignores `SIGTERM` holds up a store with unlogged tables, when its primary is stopped. | It does, for as long as it lives, as it holds up one PostgreSQL's clean shutdown. `TestUnloggedRowsSurviveASlowShutdown` pauses one for 35 s, and finds the rows. That is [their price](unlogged.md), and the manual says how to end the wait. |
-| New | A stopping primary that wins its own election, because a standby is slow just then, leaves without handing over its unlogged tables. | It now [serves again and retries](unlogged.md). `TestUnloggedRowsOutliveTheirPrimary` pauses both standbys' receivers during the stop, and finds the rows. |
-| New | `TestAFlipDuringABackupNeverSpoilsIt` failed once, and `TestExternalStoresUnderAFlashSale` found no free connection, with three clusters on three cores. | The first failed again on saturated cores, and was the test's fault: its paused backup lost the lock on DDL, with `57P05`, since the flip took over 5 s. It now stops one goroutine, and not the process. The second is the backlog of the first row. |
 | New | `TestPowerLoss` stalled for 2,063 ms after a primary's power loss, in one of four runs on eight cores, five of them busy. | Not traced, and its logs were not kept. It used to have the whole machine, so the busiest tests that judge time now get half of it. That is not shown to be the cause. |
-| New | In `core/work-that-outlasts-a-hand-over`, the case of a snapshot got `40001` in one of 16 runs on saturated cores. | The test's fault. Its backend had planned anew, and was rightly refused. With the cases started together that happened in 2 of 13 runs of twelve copies, and one at a time in none of 24. |
 | New | Two orders of 5,086 got `40001` at `COMMIT` during a reversal, and a sale day failed 1-3 of 7,400, both on four saturated cores. | The first was [a probe's bad value](bugs/bad-value-fails-later-orders.md). For the second, a ticket's patience of 1 s is the likely cause. |
 | New | The outside audit, with 35 faults and 71 flips on a busy machine, found no anomaly, but three writes took over 2 s in a fault, and one 3.4 s. | Not traced. |
 | New | In `sale/update-waits-a-second-for-its-own-lock`, one of 1,555 orders once failed, and another took 0.65 s. | Not traced. Other clusters were using its cores. |
@@ -26,9 +22,7 @@ These rows of the list of known bugs are neither fixed nor disproved.
 | N94 | `TestEveryPairOfOperationsAtOnce` failed once, and its reason was not kept. | Not traced. It passed six times in a row on three saturated cores, and in the whole suite. |
 | New | In three minutes of the outside audit at 716f633e, which found no anomaly, three writes took over 2 s in a fault, on a busy machine. | Not traced. Its one `42703` [has been fixed](bugs/pipelined-insert-names-a-dropped-column.md). |
 | New | The generated comparison ran 160 new seeds of schemas and 40 of scattered ones, between 910000 and 910199, on PostgreSQL 15 and 18 and three saturated cores. In scattered seed 910041, on 18, one client lost its connection at an `UPDATE`. In 910086, on 15, a table never became hot. | Neither is traced. The first passed when it was run again on a later build; the second was not repeated. Seed 910088 found [a wrong answer](bugs/join-misses-a-domains-unnamed-operator.md). The other differences are the test's own: it does not expect the refusal of an application's `now()` once an earlier seed has split the cluster, and 910143 compares a time inside JSON. 910092 set two stores' sequences in one statement, and no longer does. |
-| New | In 200 seeds of the comparison of schemas, on saturated cores, 910041 lost a connection, and in 910086 a table never became hot. | Not traced. The first passed when it was run again. |
 | New | One of 99,669 transactions in [the mix](mixed-traffic.md) was told that its store did not own the group. | A `REPEATABLE READ` query that a flip overtakes on its way gets those words with its `40001`. That was forced; the kind of this one was not recorded. |
-| New | `TestDrawsAreReplicatedAndDefaultsStopNothing` twice found no backend waiting for its standbys, on overloaded cores. | The test's fault, and a delay of 1.5 s after its pauses forces it. The lease has then lapsed, and the draw is rightly refused. After such a refusal it now sets the fault up again, until it has seen the draw wait. |
 | New | In `clients/untried-first-copy-misses-the-flip`, the subscriber once never copied its second table. Its log was not kept. | The test allowed workers for copies just as the new subscription's worker started. [On two ordinary servers](../experiments/limits/starting_worker_misses_a_reload.py), 15 and 18, a worker that is held at its start misses that reload, runs, and copies nothing. The copy is not lost: the next reload starts it. The test now waits for that worker first. Without the log, that this was the cause in that run is inferred. |
 | New | In [one fault run](outside-record.md) a carried feed never caught up. Its logs were not kept. | Not reproduced by its seed. Its [likely cause](open-in-moves.md#limits-that-are-no-bugs), a dropped slot that a failover brings back, [happens on PostgreSQL too](../experiments/limits/failover_slots.py). |
 | New | While the host took half of the machine's CPU, `TestCallsGetTheirOwnRepliesAndErrors` twice lost its coordinator, `TestCutsOfTwoRoutersUnderLoad` got no cut, and a login of `TestStoresGetTheRecordedTraffic` was refused. `status` showed no primary or no mover in `standby-read-misses-commit-that-was-shown`, `cancel-of-a-join-takes-the-right-to-signal` and `feed-changes-between-check-and-fence`. A switchover was refused in `old-slot-returns-with-a-silent-gap`, and chose another node in `switchover-in-a-backup-confirms-points-without-files`. A store was not yet up in `upgrade-is-refused-for-good-after-pg-upgrade`, a table was not yet hot in `ids-out-of-order-after-direct-lock-of-a-parent`, and `known-k39-first-orders-wait-when-checkout-reads-after-update` waited 12 s. Members did not answer at the end of the upgrade from format 8. `TestDemo` broke P5, and checkouts found no free connection in `TestExternalStoresUnderAFlashSale` and `TestMovesBetweenMajorVersions`. `TestScatteredSchemasGetOnePostgreSQLsAnswers` ran past its 20 minutes. | Each message is that of a time limit, and hundreds of processes were waiting to run. The first ten passed in a later run, and `TestDemo` and `TestMovesBetweenMajorVersions` did by themselves. No cause was proved, and no test was changed. |

@@ -42,23 +42,47 @@ It also brings a fresh cluster to the same state, and compares every generated o
 
 ## An upgrade that cuts nobody off
 
-With 420 tables an upgrade stops writes for 10.9 s. The aim is 2 s, and one reconnection between transactions. **Only the old side of this is built.**
+With 420 tables that upgrade stops writes for 10.9 s. The aim was 2 s, and one reconnection between transactions. It remains for format 10 and earlier.
 
 | Option | Verdict |
 | --- | --- |
 | Old routers hold their clients' work, as in a flip, and hand the sockets to the new process | Not built. The stall would still have the whole migration in it, which grows with the tables, and TLS sessions cannot be handed over. |
-| **The next format serves this one too, for one release** | Chosen. Nothing stops, and the routers are then restarted one at a time. Its price is the one named above: each function keeps its old form for a release. |
+| **The next format serves this one too, for one release** | Chosen. Nothing stops, and the routers are then [restarted](restarts.md#a-router-that-is-stopped) one at a time. Each function that they call keeps its old form for a release. |
 
-What the old version must know is in format 11:
+`internal/store/rolling` takes all stores through each step, and any process can go on where one has died:
 
-- It takes a store of a later format for its own, if that has a `cleave.meta.serves_from` that is no later. The check in `cleave.renew` is the new format's to replace.
-- A router [drains](restarts.md#a-router-that-is-stopped), so a pool reconnects once, by itself.
+1. Older movers are shut out, by a constraint on the streams. So only one version ever reads an outbox or writes a copy, and neither need stay as it was.
+2. One transaction adds the tables and replaces the functions. It took 190-310 ms, and locks nothing that clients use.
+3. Each table's and key's code is replaced in a transaction of its own. No function is dropped, since a statement that had just found it would fail.
+4. The new format's processes are admitted.
+5. Once no older process has renewed for 10 s, a coordinator raises the format, waits a lease out, and ends the upgrade.
 
-What the first version after it has to do:
+### What keeps the versions apart
 
-1. Add, and change nothing that format 11 reads. Set `serves_from` to 11. Skip `requireUnused` and the eviction when the old format is 11 or later.
-2. Replace the functions in one short transaction, and regenerate each table's code in its own, under `fence.Gently`. Old and new code must work together meanwhile.
-3. Use nothing new until every store has it and every lease is of the new version. Calls to coordinators carry their versions already.
-4. Then raise `serves_from`, and drop the old forms.
+Care would not last, so each way in which two versions meet has a rule or a test.
 
-A change that cannot be made so leaves `serves_from` at its own format, and upgrades as today.
+| They meet in | What holds |
+| --- | --- |
+| Functions and tables | `TestTheLastReleasedFormatIsStillServed` reads the names from the release's source. It fails if one is dropped, changed, overloaded or locked. |
+| What routers expect of each other | Every shortcut that the release lacks is off until the upgrade ends. |
+| Calls to coordinators | A method's name carries the format, and a router chooses a coordinator of its own. Only deadlocks are reported to one for all. So hot rows have two queues meanwhile. |
+| The shared copy of the catalog | New routers leave it to the old. |
+| What a function means | No rule. `TestAnUpgradeOfFormatCutsNobodyOff` runs both versions under a checked load, through a flip. |
+
+### What failed
+
+**The plan was a column `cleave.meta.serves_from`,** which format 11 looks for. Under eight clients it could never be added. Open transactions have read that table, and go on only when
+another connection has read it too, for a lease or a cut. That one queued behind the `ALTER TABLE`. So each try stalled the store for a second and gave way, for as long as the load ran.
+Now `cleave.meta` keeps the old number until the end, and a new table has the rest.
+
+Replaying the schema also altered every sequence that holds a state, and replaced every view. That deadlocked with each renewal, even on an idle cluster. Both are now left alone unless they differ.
+
+### Result
+
+That test has 420 tables, of which half are reversible and half following. Eight clients buy from two hot rows and check a join after each order, and the first upgrader is killed halfway.
+On twelve cores at a load average of 70-90, the longest transaction took 0.47 s. Of 15,624 orders none was retried, and each client reconnected once.
+
+A sale on both versions at once, with 24-40 clients of every kind of checkout, gave no wrong answer through migrations, flips, failovers and a merged feed on PostgreSQL 18.
+`test/finds/operator/routers-of-two-formats-share-a-sale.py` is its short form. Before a flip the older routers refused some checkouts as an overload, and the newer ones none.
+
+A client that a stopping router sends to another old one reconnects twice. Only a spare router avoids that, since the first to restart has no new one to send its clients to.

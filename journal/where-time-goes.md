@@ -73,3 +73,27 @@ A batch's own steps also take two to three times what they do at a light load, s
 Two things have not been tried: a guest's statements ahead of that crowd, and shorter pacing now that [it works](day-costs.md). With no amendments the older build held 5,000 a second.
 
 A day in which half of the orders lock their stock is no better. At 300 a second, on a host that withheld 2-28% of the time, 486-1,605 orders failed, against 180-1,215 at 6b39bc26. The new build's runs had the worse host, so a loss is neither shown nor ruled out.
+
+## At commit 5ef56f8b
+
+This has [members' own tickets](own-tickets.md) and [a mover that rests](unfelt-splits.md), whose entries have the tables for the queue and for each phase of the split. On the EPYC, 2,500 a second had a p99 of 92, 140 and 80 ms,
+against 1,460, 247 and 213 at 6b39bc26. The earlier builds had 87, 136 and 79 at 2,000, and 104, 323 and 140 at 2,500.
+
+**Two things stand in the way now.** Up to about 3,500 a second it is the five flips, each of which waits for the open orders. Above that it is the kernel's run queues, in which each hop between processes takes 1.5 ms.
+
+The processor time is spread thin. These are single runs of d156896f on 20 cores, at 3,000 orders/s after the split, with the traffic taken away in turn. Times are µs for an order.
+
+| Traffic | All | Routers | Coordinator | Primaries | Standbys | Clients |
+| --- | --- | --- | --- | --- | --- | --- |
+| The whole day | 4,639 | 1,421 | 439 | 2,057 | 231 | 491 |
+| No joins | 4,287 | 1,359 | 462 | 1,705 | 256 | 504 |
+| Nor amendments and restocks | 3,842 | 1,283 | 463 | 1,418 | 176 | 501 |
+| Orders alone | 3,459 | 1,061 | 457 | 1,357 | 201 | 383 |
+
+By `pg_stat_statements`, the dearest statements of cleave's own are the probes for parents, with 0.56 cores, and the tickets' draws, with 0.35. The guess was that their PL/pgSQL is slow.
+But sent back to back they take 71 and 93 µs, and in the day 280 and 330-415. So three quarters is the cost of waking a cold backend, which only fewer trips can save. To merge one pair of lanes would save about 1% of the whole, and none was merged.
+
+That build also had a router's ballast grow with its threads, to 384 MB. It was taken out again: garbage grows with the ballast, so one client's script cost a router 336 MB, where a test allows 150.
+In turn at 2,500 a second, the p99 was 184, 98 and 237 ms with it, and 108, 115 and 100 without. The host withheld more from the first, and their calm runs are alike.
+
+On the Xeon of the first table, 5c4c5292 had a p99 of 66, 84 and 46 ms at 3,500 a second, where 1e0fde90 had 133. In one run each it had 142 at 4,250, and 146 at 5,000, which it kept up with at a median of 39. Nothing failed. These were not alternated with an older build.

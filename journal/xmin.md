@@ -28,6 +28,23 @@ Tables that a release before 0.4.0 batched have no claim (N18), and none can be 
 and its decisions were dropped a minute later. Two stores with the same bytes could thus need different answers. All that is left is to refuse `xmin` of every table in every upgraded store, which would stop
 each application that uses a row's version. PostgreSQL's own upgrades by a dump or by logical replication also leave old rows with a shared `xmin`, as a flip does.
 
+## Savepoints of the router's
+
+A row that is [written under one](bugs/writes-under-the-routers-savepoints-had-another-xmin.md) has not its transaction's id, so that write claims its table too. This refused programs that 0.5.0 had answered rightly:
+any that use `xmin` only as a row's version, and any with computed SQL, if such a write came before their first read in that store. A flip began that race anew.
+
+No test of the reader can narrow it, since a client can compare two rows by itself. So fewer writes take a savepoint, and a reader's claim [follows its table](bugs/savepoint-of-the-routers-costs-a-table-its-xmin.md).
+
+| Write | It still claims if | Without the savepoint |
+| --- | --- | --- |
+| Pipelined parents | Its transaction has already written their store, as a long pipeline's first part has | Each statement takes its own round trips. |
+| A change of a key that another store refers to, or such a parent's deletion that updates rows | Its transaction has already used that store | It can deadlock with a new child's writer. |
+| One that reads a moving table, or meets a flip that has backed off | The same | A flip can fail it with `40001`. |
+| One across stores under a policy | Its transaction has already used one of them | A change of the policy's tables fails it. |
+| A hot row's holder's | It runs ahead of its barrier | It holds the row through the barrier. |
+
+The last column is what a table gets whose `xmin` has been read. To give it to all would have cost every application for the sake of a few.
+
 ## A name that dynamic SQL reads or computes
 
 Dynamic SQL is judged by its strings, alone and put together, and by the statement's values. A name that came from a row or from `reverse` was missed,

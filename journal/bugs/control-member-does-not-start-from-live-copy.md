@@ -4,5 +4,5 @@
 - **How it showed.** Only if that copy had to found the cluster, as when the other disks were lost, and its log was the older part: `adjusted commit index 718 exceeds the last WAL entry index 145`.
   Beside a working majority a member erases its disk, and joined each time.
 - **Cause.** etcd does not start with a database that is ahead of its log.
-- **Fix.** A founder first pads its log with empty entries, up to the last that the database has applied. A database file that is torn in itself still has to be [emptied](../../docs/moving.md#if-the-control-members-lose-their-data).
+- **Fix.** A founder first pads its log with empty entries, up to the last that the database has applied. A database file that is torn in itself still has to be [emptied](../../docs/runbook.md#faults).
 - **Test.** `TestACopyWhoseLogIsOlderThanItsDatabaseFoundsTheCluster`.

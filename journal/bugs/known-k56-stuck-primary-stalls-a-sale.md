@@ -9,5 +9,7 @@
 - **Not chosen.** A plain short limit would depose an overloaded primary, which has gone 8.7 s without a commit. Quick answers to queries do not rule that out, since the kernel favours
   a sleeper over a lock's holder that it has interrupted. The machine's own figure for pressure counts cores that the store does not use. Looking for stopped senders in `/proc` would pass the script and no real fault.
 - **Test.** `test/finds/sale/known-k56-stuck-primary-stalls-a-sale.py`, where the slowest order now takes 1.25 s; `TestLossOfThePrimary/senders_paused`; `BenchmarkOverload` for false failovers. On two cores it had no election in five minutes with 100 busy queries, despite a gap of 10 s, nor in 90 s with 16.
-- **Still open.** On a machine that is short of CPU, the stall is 6-7 s (`test/finds/sale/stuck-primary-on-a-busy-machine.py`). Nothing above tells that from an overload.
+- **On a busy machine** the stall was 6-7 s (`test/finds/sale/stuck-primary-on-a-busy-machine.py`). But log that is flushed needs only the senders, and the kernel shows a starved process as runnable.
+  So a primary is also stuck if such log has reached no standby for 0.7 s, and no reading has found a sender runnable. A standby whose receiver is runnable counts as slow. The write then took 1.0 and 1.5 s.
+  It still takes 6 s if the standbys are short of CPU too, or if the log is not being flushed.
 - **Cost.** A primary whose own disk stalls for 0.7 s, while its standbys' do not, is replaced, and its open transactions get `40001`. Before, they waited up to 5 s.

@@ -7,4 +7,4 @@
 - **Cost:** A rehearsal for each such update, until 10 s after the last large order or deferred update.
 - **Still open:** A transaction that already has a hot row cannot wait, since the open orders may need that row to commit (`test/finds/hot/holder-takes-an-open-orders-stock.py`).
   Only its first lock could, and then every `FOR UPDATE` would wait 350 ms and for the slowest shopper. An outside test added a transaction that has run `SET` or written that store, whose update is not rehearsed. An amount that is no integer counts as 1.
-- **Test:** `test/finds/hot/large-order-loses-its-stock-to-small-ones.py` and `last-buyer-passes-an-open-order.py`.
+- **Test:** `test/finds/hot/large-order-loses-its-stock-to-small-ones.py`, `last-buyer-passes-an-open-order.py` and `unguarded-buyer-passes-an-open-order.py`.

@@ -5,4 +5,4 @@
 - **Cause:** The update ran under a savepoint of the router's, and waited for its row where it would have waited for the barrier.
 - **Fix:** A store's first statement takes no savepoint, and a miss begins that participant again. A holder's later update [claims](../xmin.md) its table as a batch does, or waits for the barrier. Any waits under a `lock_timeout` of less than 1 s.
 - **Test:** `test/finds/sql/update-ahead-has-another-xmin.py`.
-- **What is left:** An insert that runs ahead still has a savepoint: `test/finds/sql/insert-ahead-has-another-xmin.py`. A claim would refuse `xmin` to applications with no hot row.
+- **The rest of its kind:** [Other savepoints](writes-under-the-routers-savepoints-had-another-xmin.md).

@@ -1,0 +1,54 @@
+# Tests that could fail by chance
+
+CI tries no test twice, so one race in 1,870 tests fails a run.
+
+## A vote before a clone
+
+`stores/node-with-a-tablespace-is-never-cloned` waited until all nodes had a vote, read the status again, and found the standby cloning.
+A lock on `pg_db_role_setting` in the primary delays the standby's login, and forces this: the status shows `joining` with a vote, and then the clone takes the vote.
+
+The vote is right. The node was stopped on purpose, and [its farewell](failover.md#a-restart-on-purpose-with-one-node-down) proves that its disk has all that it ever acknowledged.
+It is then only a standby that lags, and votes for the furthest log. It gives the vote up before it discards anything, and `status --check-members` fails meanwhile.
+
+The script now needs the clone in the log, then a standby with a vote, and then all the rows there. It passes under the same lock. The old one could pass with no clone at all.
+
+## Its relatives
+
+A model read about 350 scripts that stop, kill, pause or sleep, most in abridged form, with the newest Go tests and each `time.Sleep` of the others.
+
+| Race | Where | Change | Seen to fail |
+| --- | --- | --- | --- |
+| `dev start` took a process that had just been killed for a running one. | Any script that kills and starts at once | It waits for that process's end. | Yes, in a new test |
+| A stopping node falls silent before it ends, and a start in between does nothing. | `stores/primarys-restart-empties-unlogged-tables` | It waits for the end. | No |
+| A member that missed the 2 s of `status` left a script without a primary, or made its kill do nothing. | `rig.py` | A look-up waits for a primary, and takes a process's id from its file. | [Earlier](unexplained.md), on a starved host |
+| A crash point's file is empty for a moment, and that meant "kill". | Scripts that write "pause" or "wait" | An empty file arms nothing. | No |
+| The crowd's clients might log in too far apart to meet. | `hot/crowd.py` | All log in first. | No |
+| Any backend's wait for a lock could stand in for a client's. | `TestTheSmallestCrowdOfLoneUpdatesMakesATableHot` | It counts only waits on its table. | Once in 93 runs earlier, but 127 more passed unchanged, so the cause is a guess |
+| A sleep stood for a condition. | `record/deferred-check-passes-no-barrier`, `clients/regrouped-table-is-published-twice` | Each waits for it. | No |
+
+Many scripts still sleep 0.3-3 s for another client to get somewhere. Most would test less after a stall, and some would fail.
+Five that are not marked as judging time have a limit of 2 or 5 s: `hot/guest-in-doubt-stops-sales-in-unrelated-stores`, `hot/paused-router-blocks-hot-row`,
+`core/join-fails-beside-long-procedure`, `sql/joins-sleeper-takes-another-sessions-connection` and `sale/writes-wait-for-a-slow-catalog`.
+They were left, since the tests that have cores to themselves already take most of a run.
+
+## Repeated runs
+
+311 scripts and 13 Go tests ran 595 times in all, two at a time, on twelve cores that other work kept saturated. None failed.
+They were the newest tests, and the shorter scripts that sleep, signal or use threads. 170 of the runs were of the smallest crowd.
+Most ran once, so this rules out only frequent failures. Only one test that judges time was among them.
+
+## Settled earlier
+
+| What | Cause |
+| --- | --- |
+| `TestAFlipDuringABackupNeverSpoilsIt` got `57P05`. | Its paused backup lost the lock on DDL, since the flip took over 5 s. It now stops one goroutine, and not the process. |
+| `core/work-that-outlasts-a-hand-over` got `40001` in one of 16 runs. | A backend had planned anew, and was rightly refused. With its cases started together that happened in 2 of 13 runs of twelve copies, and one at a time in none of 24. |
+| `TestDrawsAreReplicatedAndDefaultsStopNothing` found no backend waiting for its standbys. | The lease had lapsed, and the draw was rightly refused. A delay of 1.5 s forces it. It now sets the fault up again until it has seen the draw wait. |
+| A backend that ignores `SIGTERM` holds up a stopping primary with unlogged tables. | That is [their price](unlogged.md), as in one PostgreSQL's clean shutdown. `TestUnloggedRowsSurviveASlowShutdown` pauses one for 35 s. |
+| A stopping primary that won its own election left without handing those tables over. | It now [serves again and retries](unlogged.md), as `TestUnloggedRowsOutliveTheirPrimary` checks. |
+
+## While the host withheld half of the cores' time
+
+`TestEveryHopHasTheRoundTripThroughRestarts`, `flip-gives-up-beside-lasting-overload` and `flip-gives-up-beside-a-queue-for-a-row` judge time. Each failed in two runs at b31c8bd1, when 53-58% was withheld.
+They passed once that had ended, with no change. Earlier in the first run, beside two other clusters, `backup-silently-lacks-keys` got a `status` that listed no group, and crashed. Its wait now goes on through such a one.
+Twelve other places in the scripts take the first group of a `status` in the same way.
