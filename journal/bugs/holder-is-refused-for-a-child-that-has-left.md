@@ -1,0 +1,7 @@
+# A holder was refused for a child that had left
+
+- **Found by:** An outside test of the barriers that holders skip.
+- **Showed as:** A hot row's holder had seen a cross-store commit that pointed the row's only child at another parent. It then changed the unique column that the child had referred to, and got `23503`.
+- **Cause:** `runHeld` sends an update of a locked row with no barrier unless `HasCrossedParents`. That leaves out the children of native keys, and `ChangesKey` covers only the row's own key.
+- **Fix:** Open.
+- **Test:** `test/finds/hot/holder-is-refused-for-a-child-that-has-left.py`
