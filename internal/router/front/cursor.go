@@ -22,9 +22,6 @@ import (
 var cursorsQuery = wire.Text(`SELECT name, is_holdable FROM pg_catalog.pg_cursors WHERE name OPERATOR(pg_catalog.<>) ''`)
 
 func (s *session) declare(r *state.Request) (string, error) {
-	if r.Alone && !r.Hold {
-		return "", state.OutsideBlock("DECLARE CURSOR")
-	}
 	if _, known := s.Cursors[r.Name]; known || s.UnseenCursors { // a rollback to a savepoint may have closed it
 		if err := s.surveyCursors(); err != nil {
 			return "", err
@@ -67,6 +64,7 @@ func (s *session) cursorHolders() []*txn.Participant {
 
 // surveyCursors brings the session's cursors up to date.
 func (s *session) surveyCursors() error {
+	s.BeginImplicit()
 	found := map[string]state.Cursor{}
 	for _, p := range s.cursorHolders() {
 		if err := s.Tx.BeforeSnapshot(p); err != nil {

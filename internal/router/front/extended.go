@@ -257,9 +257,18 @@ func (s *session) portal(name []byte) *portal {
 	return s.portals[string(name)]
 }
 
+// readObject reads a Describe or a Close.
+func readObject(f *wire.Fields, message string) (object uint32, name []byte, err error) {
+	object, name = f.Uint(1), f.Name()
+	if err = f.Err(); err == nil && object != 'S' && object != 'P' {
+		err = sqlstate.Errorf(sqlstate.ProtocolViolation, "invalid %s message subtype %d", message, object)
+	}
+	return object, name, err
+}
+
 func (s *session) describe(f *wire.Fields) error {
-	object, name := f.Uint(1), f.Name()
-	if err := f.Err(); err != nil {
+	object, name, err := readObject(f, "DESCRIBE")
+	if err != nil {
 		return err
 	}
 	if object == 'S' {
@@ -325,6 +334,7 @@ func (s *session) execute(f *wire.Fields) error {
 	tag, err := s.runPortal(p, &r)
 	if c := r.Followers; c != nil && c.Settle(err) {
 		st.runs++
+		s.notePipelined()
 		return err
 	}
 	if err == nil && r.Alone && (st.NoTransaction || early) { // PostgreSQL commits the former at once, whatever follows
@@ -335,8 +345,13 @@ func (s *session) execute(f *wire.Fields) error {
 		st.runs++
 		s.sendTag(tag)
 	}
+	if err == nil && tag != wire.Suspended {
+		s.notePipelined()
+	}
 	return err
 }
+
+func (s *session) notePipelined() { s.Tx.Pipelined = s.Tx.State != state.NoTransaction }
 
 // onlyFollows says whether the client has sent a Sync, or else has stopped at a Flush, with nothing ahead of it that could run or fail.
 func (s *session) onlyFollows(last byte) bool {
@@ -406,8 +421,8 @@ func (p *portal) storeName() string {
 }
 
 func (s *session) closeObject(f *wire.Fields) error {
-	object, name := f.Uint(1), f.Name()
-	if err := f.Err(); err != nil {
+	object, name, err := readObject(f, "CLOSE")
+	if err != nil {
 		return err
 	}
 	if object == 'S' {

@@ -77,8 +77,21 @@ func preparedText(sql string) string {
 	return sql[tokens[slices.IndexFunc(tokens, func(t *pg.ScanToken) bool { return t.Token == pg.Token_AS })].End:]
 }
 
-// expandExecute turns EXECUTE and EXPLAIN EXECUTE into the prepared statement and its parameters.
+// expandExecute turns EXECUTE and EXPLAIN EXECUTE into the prepared statement and its parameters. Parse may have prepared another
+// EXECUTE, which in a store would name one of the pooled connection's statements.
 func (s *session) expandExecute(r *state.Request) error {
+	for range maxNesting {
+		if err := s.expandOnce(r); err != nil {
+			return err
+		}
+		if err := refusePrivate(r); err != nil || !state.Executes(r.Plan) {
+			return err
+		}
+	}
+	return sqlstate.Errorf(sqlstate.TooComplex, "stack depth limit exceeded")
+}
+
+func (s *session) expandOnce(r *state.Request) error {
 	tree, err := r.Tree()
 	if err != nil {
 		return err
@@ -157,15 +170,22 @@ func (s *session) evaluateArguments(st *statement, arguments []*pg.Node) ([][]by
 	return results[1].Rows[0], nil
 }
 
-// describeExecute describes the rows of the statement that an EXECUTE names.
-func (s *session) describeExecute(execute *statement, d *state.Description) (*state.Description, error) {
-	st, err := s.statement([]byte(execute.Name))
-	if err == nil {
-		err = s.describeStatement(st)
+// describeExecute describes the rows of the statement that an EXECUTE comes to. As in PostgreSQL, it has none if that is missing.
+func (s *session) describeExecute(st *statement, d *state.Description) (*state.Description, error) {
+	for range maxNesting {
+		if st = s.statements[st.Name]; st == nil {
+			break
+		}
+		if err := s.plan(st); err != nil {
+			return nil, err
+		}
+		if st.Plan == nil || st.Kind != analyze.Execute {
+			if err := s.describeStatement(st); err != nil {
+				return nil, err
+			}
+			d.Rows = st.description.Rows
+			break
+		}
 	}
-	if err != nil {
-		return nil, err
-	}
-	d.Rows = st.description.Rows
 	return d, nil
 }

@@ -183,11 +183,30 @@ func (c *call) admit() {
 
 // screen ends one that no store is to see.
 func (c *call) screen() {
-	if c.Tag = ddl.SkippedMaintenance(c.Request); c.Tag != "" {
+	switch c.Tag = ddl.SkippedMaintenance(c.Request); {
+	case c.Tag != "":
 		c.s.NoRows(c.Request)
-	} else if c.Private && !c.Counted && (!analyze.IsOption(c.Name) || c.Kind != analyze.Set && c.Kind != analyze.Show) {
-		c.Err = state.ErrPrivate
+	case c.Kind == analyze.Lock && !c.s.inBlock(c.Request):
+		c.Err = state.OutsideBlock("LOCK TABLE")
+	case c.Kind == analyze.Declare && !c.Hold && !c.s.inBlock(c.Request):
+		c.Err = state.OutsideBlock("DECLARE CURSOR")
+	default:
+		c.Err = refusePrivate(c.Request)
 	}
+}
+
+// inBlock says whether PostgreSQL would have a statement in a transaction block. From 18, a pipeline is one after its first statement.
+func (s *session) inBlock(r *state.Request) bool {
+	return s.Tx.State == state.Explicit || s.Tx.Nesting > 0 || r.Simple && !r.Alone || s.Tx.Pipelined && s.Env.Reported["server_version"] >= "18"
+}
+
+// refusePrivate keeps a client from using cleave's schema and settings by mistake. Dynamic SQL and direct clients pass no router's
+// check, so what the stores do must not rest on it.
+func refusePrivate(r *state.Request) error {
+	if r.Private && !r.Counted && (!analyze.IsOption(r.Name) || r.Kind != analyze.Set && r.Kind != analyze.Show) {
+		return state.ErrPrivate
+	}
+	return nil
 }
 
 func (c *call) startTimer() {

@@ -47,6 +47,7 @@ type block struct {
 	gives []string // see GiveBodies
 
 	LastSavepoint int
+	Pipelined     bool              // an Execute has run to its end
 	SentHeld      bool              // a store has been sent notifications that the router held
 	Timed         bool              // it may have set transaction_timeout
 	CommitsWithin bool              // a procedure may have committed changes to settings

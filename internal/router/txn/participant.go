@@ -185,6 +185,7 @@ func (tx *Tx) Open(p *Participant) error {
 	}
 	p.spare = false
 	if !p.begun && !p.reserved {
+		tx.session.BeginImplicit()
 		p.began = time.Now()
 	}
 	if err := tx.Connect(p); err != nil {

@@ -82,6 +82,8 @@ type Session interface {
 	Borrow(*store.Store, pool.Claim) (*pool.Conn, error)
 	// Pinned says whether the session keeps a connection to a store between transactions.
 	Pinned(*store.Store) bool
+	// BeginImplicit begins its transaction, unless one is open. No participant is begun outside one, where nothing would end it.
+	BeginImplicit()
 	// CatchUp queues, after BEGIN, the settings and savepoints that a participant has missed.
 	CatchUp(*Participant)
 	// Opened may queue more ahead of the next statement.
