@@ -30,6 +30,7 @@ const (
 	lagLimit    = time.Second            // the relay comes first
 	keptIdle    = 0.25                   // of a store's cores
 	leastShare  = 0.1                    // so that the work always ends
+	restGain    = 1.02                   // of the share, in each window of a rest
 	blindShare  = 2                      // where idle cores cannot be counted
 )
 
@@ -77,6 +78,10 @@ func (p *pace) adjust(most float64, r reading) {
 	p.share, p.suspects = min(p.share, most), excess > 1
 }
 
+// rested takes in a window that lay wholly within a rest, and so says nothing of the work. The chunk may have been long only because
+// it was held up, so the share creeps up, which ends any rest within 120 windows.
+func (p *pace) rested() { p.share *= restGain }
+
 // govern adjusts a throttle until stop is called.
 func (st *Stream) govern(ctx context.Context, t *throttle) (stop func()) {
 	ctx, cancel := context.WithCancel(ctx)
@@ -101,7 +106,11 @@ func (st *Stream) govern(ctx context.Context, t *throttle) (stop func()) {
 				}
 				quietAt = time.Now()
 			}
-			t.setShare(p.share, true)
+			if t.setShare(p.share, true); t.restLeft() > probeWindow {
+				sleep.For(ctx, probeWindow)
+				p.rested()
+				continue
+			}
 			fitting := watchCores(ctx, pools)
 			if r.loaded, r.lag = probe(ctx, pools), st.meter.read().Lag; t.isPaused() {
 				continue

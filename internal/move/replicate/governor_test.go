@@ -2,9 +2,12 @@ package replicate
 
 import (
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"cleave/internal/base/sleep"
 )
 
 func TestTheShareSettlesJustBelowWhatHurts(t *testing.T) {
@@ -40,6 +43,41 @@ func TestTheShareSettlesJustBelowWhatHurts(t *testing.T) {
 		require.GreaterOrEqual(t, least, c.least, name)
 		require.LessOrEqual(t, most, c.most, name)
 	}
+}
+
+// restAfter runs one chunk at the least share, and returns how long the next one waits while each window gives the share anew.
+func restAfter(t *testing.T, chunk time.Duration, window func(*pace)) (rest time.Duration) {
+	synctest.Test(t, func(t *testing.T) {
+		th, p := newThrottle(), pace{share: leastShare}
+		th.setShare(p.share, true)
+		done, err := th.admit(t.Context())
+		require.NoError(t, err)
+		time.Sleep(chunk)
+		done(1)
+		go func() {
+			for sleep.For(t.Context(), probeWindow) {
+				window(&p)
+				th.setShare(p.share, true)
+			}
+		}()
+		began := time.Now()
+		_, err = th.admit(t.Context())
+		require.NoError(t, err)
+		rest = time.Since(began)
+	})
+	return rest
+}
+
+func TestARestFollowsTheShare(t *testing.T) {
+	steady, clientsLeave := func(*pace) {}, func(p *pace) { p.share = 8 }
+	require.Equal(t, 90*time.Second, restAfter(t, 10*time.Second, steady).Round(time.Millisecond))
+	require.Equal(t, probeWindow, restAfter(t, 10*time.Second, clientsLeave))
+	require.Less(t, restAfter(t, time.Hour, (*pace).rested), 120*probeWindow, "a chunk that was held up")
+	for chunk, least := range map[time.Duration]time.Duration{100 * time.Millisecond: 800 * time.Millisecond, time.Second: 5 * time.Second, 3 * time.Second: 10 * time.Second} {
+		require.Greater(t, restAfter(t, chunk, (*pace).rested), least, "slow chunks still give way")
+	}
+	quietAndBack := func(p *pace) { p.share = leastShare - p.share }
+	require.Equal(t, 9*time.Second, restAfter(t, time.Second, quietAndBack).Round(time.Second), "a quiet window neither ends a rest nor stretches it")
 }
 
 func TestOnlyTheCoresThatAStoreMayUseAreSpare(t *testing.T) {
