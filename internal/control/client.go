@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"net"
+	"sync"
 	"sync/atomic"
 	"syscall"
 	"time"
@@ -27,8 +28,10 @@ import (
 
 const (
 	root           = "/cleave/"
-	attemptTimeout = time.Second      // at one member
-	callTimeout    = 10 * time.Second // at all of them
+	attemptTimeout = time.Second      // at one member, doubled each time that all have missed it
+	mostDoublings  = 3                // which outlast etcd's own limit for a request
+	callTimeout    = 10 * time.Second // at all of them, unless a majority runs
+	slowTimeout    = 2 * time.Minute  // if it does, as when its disks stall
 	retryEvery     = 50 * time.Millisecond
 )
 
@@ -110,12 +113,16 @@ func (c *Client) do(ctx context.Context, call func(context.Context, *clientv3.Cl
 	if len(c.members) == 0 {
 		return fmt.Errorf("%w (the cluster file names none)", ErrUnavailable)
 	}
-	ctx, cancel := context.WithTimeout(ctx, callTimeout)
+	ctx, cancel := context.WithTimeout(ctx, slowTimeout)
 	defer cancel()
+	began, missed := time.Now(), 0
 	for madeRoom := false; ; {
 		i := c.preferred.Load()
-		attempt, cancel := context.WithTimeout(clientv3.WithRequireLeader(ctx), attemptTimeout)
+		attempt, cancel := context.WithTimeout(clientv3.WithRequireLeader(ctx), attemptTimeout<<min(missed/len(c.members), mostDoublings))
 		err := call(attempt, c.members[i])
+		if attempt.Err() != nil {
+			missed++
+		}
 		cancel()
 		if err == nil || isTooLarge(err) {
 			return err
@@ -129,10 +136,27 @@ func (c *Client) do(ctx context.Context, call func(context.Context, *clientv3.Cl
 		if !errors.Is(ctx.Err(), context.Canceled) {
 			c.preferred.CompareAndSwap(i, (i+1)%int32(len(c.members)))
 		}
-		if !sleep.For(ctx, retryEvery) {
+		if !sleep.For(ctx, retryEvery) || time.Since(began) > callTimeout && !c.majorityRuns(ctx) {
 			return fmt.Errorf("%w (%w)", ErrUnavailable, err)
 		}
 	}
+}
+
+// majorityRuns asks for what each member has in memory, which takes neither a leader nor a disk.
+func (c *Client) majorityRuns(ctx context.Context) bool {
+	ctx, cancel := context.WithTimeout(ctx, attemptTimeout)
+	defer cancel()
+	var running atomic.Int32
+	var asking sync.WaitGroup
+	for _, member := range c.members {
+		asking.Go(func() {
+			if _, err := member.MemberList(ctx, clientv3.WithSerializable()); err == nil {
+				running.Add(1)
+			}
+		})
+	}
+	asking.Wait()
+	return 2*int(running.Load()) > len(c.members)
 }
 
 // isTooLarge says whether etcd or the call's own transport has refused a request, as every member would.
