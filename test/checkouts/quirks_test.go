@@ -225,6 +225,13 @@ func TestSchemasGetOnePostgreSQLsAnswers(t *testing.T) {
 	for i, q := range quirks {
 		designs = append(designs, newDesign(fmt.Sprint("only", i), rand.New(rand.NewPCG(*firstSeed, uint64(i))), 1, q))
 	}
+	tryDesigns(t, designs)
+}
+
+func TestMixedSchemasGetOnePostgreSQLsAnswers(t *testing.T) {
+	t.Parallel()
+	quirks := readQuirks(t)
+	var designs []design
 	for _, s := range seedings() {
 		random := rand.New(rand.NewPCG(s.seed, 0))
 		d := newDesign(s.name, random, 15, mix(random, quirks)...)
@@ -233,7 +240,10 @@ func TestSchemasGetOnePostgreSQLsAnswers(t *testing.T) {
 	}
 	random := rand.New(rand.NewPCG(*firstSeed, 0))
 	published := quirks[slices.IndexFunc(quirks, func(q quirk) bool { return q.name == "publication" })]
-	designs = append(designs, newDesign("merged", random, 15, quirks[0], published))
+	tryDesigns(t, append(designs, newDesign("merged", random, 15, quirks[0], published)))
+}
+
+func tryDesigns(t *testing.T, designs []design) {
 	cluster := clustertest.Start(t, clustertest.Options{
 		Stores: []string{"shared", "east"}, Routers: 1, Settings: map[string]string{"wal_level": "logical"},
 		Edit: func(c *config.Cluster) { c.HotRows.MergeInFeeds = []string{"merged*"} },

@@ -261,12 +261,26 @@ func (s *scattered) try() {
 }
 
 func TestScatteredSchemasGetOnePostgreSQLsAnswers(t *testing.T) {
+	all := seedings()
+	tryScattered(t, all[:(len(all)+1)/2])
+}
+
+// TestMoreScatteredSchemas has the other half of the seeds, so that neither test is long.
+func TestMoreScatteredSchemas(t *testing.T) {
+	all := seedings()
+	if len(all) < 2 {
+		t.Skip("there is only one seed")
+	}
+	tryScattered(t, all[(len(all)+1)/2:])
+}
+
+func tryScattered(t *testing.T, part []seeding) {
 	t.Parallel()
 	quirks := readQuirks(t)
 	cluster := clustertest.Start(t, clustertest.Options{Stores: []string{"shared", "east", "west"}, Nodes: 3, Routers: 2, Settings: map[string]string{"wal_level": "logical"}})
 	execute(t, cluster.DSN(0), rolesSQL)
 	plain, counts := newPlain(t, 1, nil)[0].dsns[0], map[string]int{}
-	for _, s := range seedings() {
+	for _, s := range part {
 		random := rand.New(rand.NewPCG(s.seed, 1))
 		d := newDesign(s.name, random, 4, mix(random, quirks)...)
 		d.off = s.off
