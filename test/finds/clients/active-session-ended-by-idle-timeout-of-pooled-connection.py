@@ -1,4 +1,5 @@
 #!/usr/bin/python3
+# Judges time.
 """With idle_session_timeout on its role, a session that has just spoken gets a pooled connection that works.
 
 Another session has left that connection idle for longer than the timeout. CONTROL=1 sets no timeout.

@@ -1,4 +1,5 @@
 #!/usr/bin/python3
+# Judges time.
 # Needs the newer PostgreSQL.
 """transaction_timeout runs from the same moments as in PostgreSQL, and ends the session in the same way."""
 import pathlib

@@ -1,4 +1,5 @@
 #!/usr/bin/python3
+# Judges time.
 """A statement that spans stores does not wait for a procedure that commits writes to only one of the tables that it fetches. In the
 control the procedure does not commit.
 """

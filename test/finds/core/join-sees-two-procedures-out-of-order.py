@@ -1,4 +1,5 @@
 #!/usr/bin/python3
+# Judges time.
 """A statement that spans stores, and a REPEATABLE READ transaction, show one moment while a procedure in each store commits. Each
 commit adds a row with the time, so it became visible before the time of the next row. In the control the clients commit.
 """

@@ -1,4 +1,5 @@
 #!/usr/bin/python3
+# Judges time.
 """A store goes down in a restock's commit, and a sale in a store that the restock never touched stops too.
 
 The restock is a guest on `stock` in s1, and also writes s2, which is killed between its PREPARE and its COMMIT PREPARED. The sale of `tickets`

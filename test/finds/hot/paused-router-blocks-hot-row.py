@@ -1,4 +1,5 @@
 #!/usr/bin/python3
+# Judges time.
 """A router is paused while its client has a hot row locked. A deferring checkout on the other router goes on within seconds."""
 import time
 from concurrent.futures import wait

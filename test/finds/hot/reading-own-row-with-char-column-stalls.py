@@ -1,4 +1,5 @@
 #!/usr/bin/python3
+# Judges time.
 """A checkout reads back its new row at once, also if the table has a char(n) column."""
 import time
 from collections.abc import Callable

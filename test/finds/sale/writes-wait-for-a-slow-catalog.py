@@ -1,4 +1,5 @@
 #!/usr/bin/python3
+# Judges time.
 """A write that a migration does not concern goes on while its router is slow to load the new catalog, as on a machine that is short of CPU.
 
 A lock stands for that shortage, and the control leaves it out.

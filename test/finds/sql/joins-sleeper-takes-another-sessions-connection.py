@@ -1,4 +1,5 @@
 #!/usr/bin/python3
+# Judges time.
 """A role has CONNECTION LIMIT 10 and ten sessions. While five that have called pg_backend_pid() run a long join, a plain read
 by any of the others gets no connection: it waits for those joins, or fails.
 

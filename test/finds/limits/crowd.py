@@ -1,0 +1,1 @@
+../hot/crowd.py
