@@ -1,0 +1,7 @@
+# A flip in an upgrade fails the older routers' writes
+
+- **Found by:** An outside test of the operator's tools, run by a model.
+- **Showed as:** `check` and `flip` passed in mid-upgrade, and routers of format 11 then refused each insert that fires a spanning `BEFORE` trigger.
+- **Cause:** `check` judges by what routers of its own version can run.
+- **Fix:** open.
+- **Test:** `test/finds/operator/flip-in-an-upgrade-fails-the-older-routers-writes.py`.
