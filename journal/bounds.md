@@ -29,10 +29,11 @@ before that change. So a `RESTART` or a `setval` is never undone. The same goes 
 | A new login | `pg_hba.conf` |
 | A direct client of the standby, also in mid-login | The node ends it, if the store has any bound. |
 | Routers, movers and coordinators | `cleave.promoting`, for which they take the node for a standby. One reload lifts both. |
+| A login trigger, fired by cleave's own user | `event_triggers` is off until that reload, and the node ends a login that is under way. A default that turns it on for a role or database stops new bounds. |
 | A subscription's worker, or a preloaded library's | Such a store gets no bounds. Nor does an external one. |
 
-`default_transaction_read_only` would have needed no disconnection, but a client can override it. A node of an earlier version raises nothing, so the first renewal of a lease does.
-Its direct clients can come before that, during the rolling restart of an upgrade.
+`default_transaction_read_only` would have needed no disconnection, but a client can override it. A node of format 10 raises nothing, so a primary [allows bounds](bugs/old-node-is-promoted-past-a-bound.md)
+only while it knows every peer to be of this release.
 
 A shared pipeline no longer commits its own replicated write. That way had [won narrowly](sale-day.md#what-lost) over a separate write, which stores with no bounds now have.
 

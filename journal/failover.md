@@ -170,6 +170,8 @@ Its *farewell* has its term, and the end of its log once PostgreSQL has stopped.
 | A farewell that the peer keeps | The same, with one peer (`BROKEN_REUSE`). |
 | **A farewell with one peer, for the first run that asks** | Chosen. In a store of three no run gets to work without asking that peer, so every run uses it up. |
 
+"Asks" means any question, as in the model: [one that gives no name](bugs/old-disk-votes-after-a-run-of-the-last-release.md) uses up every farewell. A run that is stopped at once [passes its own on](bugs/two-quick-restarts-stop-a-store-with-one-node-down.md).
+
 The model has 5.6 million states with it, and 2.0 million without. The simulation catches a peer that keeps farewells, at seed 708.
 A crash leaves none, so the store then waits as before, and each node says for whom. So it does if the peer that has the farewell is the one that goes down afterwards.
 A store of five has no farewells, since a run can do without any one peer.

@@ -78,7 +78,7 @@ func (w watched) Read(into []byte) (int, error) {
 
 // status asks a node of a store for its report.
 func (c *client) status(ctx context.Context, sc config.Store, index int) (*peerReport, error) {
-	return c.statusAt(ctx, sc, index, statusPath)
+	return c.statusAt(ctx, sc, index, statusPath+"?"+onlooker)
 }
 
 func (c *client) statusAt(ctx context.Context, sc config.Store, index int, path string) (*peerReport, error) {

@@ -7,9 +7,13 @@ import (
 	"net/http"
 	"net/url"
 	"slices"
+	"strconv"
 
 	"cleave/internal/node/election"
 )
+
+// onlooker marks a question whose answer plays no part in an election. A node of format 10 neither gives that nor its name.
+const onlooker = "onlooker"
 
 // signed adds who asks to a path. A peer keeps track of this node's runs, for the sake of its farewell.
 func (s *supervisor) signed(path string) string {
@@ -30,19 +34,28 @@ func (s *supervisor) answer(r *http.Request) peerReport {
 	s.mu.Lock()
 	if w := s.witnessOf(r); w != nil {
 		farewell = w.Asked(r.FormValue("run"))
+	} else if !r.Form.Has(onlooker) {
+		s.unnamed++
+		for i := range s.witnesses {
+			s.witnesses[i].Forget()
+		}
 	}
+	address := s.address()
 	s.mu.Unlock()
 	report := s.report()
-	report.Run, report.Farewell = s.run, farewell
+	report.Run, report.Farewell = address, farewell
 	return report
 }
+
+// address is what a farewell must be sent to, so that none which comes late can outlast an unnamed run. The caller holds the lock.
+func (s *supervisor) address() string { return s.run + "/" + strconv.Itoa(s.unnamed) }
 
 func (s *supervisor) keepFarewell(w http.ResponseWriter, r *http.Request) {
 	var f election.Farewell
 	err := json.Unmarshal([]byte(r.FormValue("farewell")), &f)
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if witness := s.witnessOf(r); err != nil || witness == nil || r.FormValue("to") != s.run || !witness.Keep(r.FormValue("run"), f) {
+	if witness := s.witnessOf(r); err != nil || witness == nil || r.FormValue("to") != s.address() || !witness.Keep(r.FormValue("run"), f) {
 		http.Error(w, "the farewell is out of date", http.StatusConflict)
 	}
 }
@@ -52,17 +65,20 @@ func (s *supervisor) keepFarewell(w http.ResponseWriter, r *http.Request) {
 func (s *supervisor) takeLeave() {
 	ctx, cancel := context.WithTimeout(context.Background(), stopLimit)
 	defer cancel()
-	if _, wanted := s.farewell(election.Disk{}); !wanted {
+	if len(s.store.Nodes) != 3 {
 		return
 	}
 	if s.agent.server.Replaced() || s.agent.inspect(ctx) != nil {
 		s.agent.loseVote()
 	}
 	s.step()
-	f, _ := s.farewell(election.Disk{End: s.agent.has.End, System: s.agent.has.System})
 	asking, stop := context.WithTimeout(ctx, askLimit)
 	defer stop()
-	if peer := s.firstToAnswer(asking); peer != nil {
+	peer := s.firstToAnswer(asking)
+	if peer == nil {
+		return
+	}
+	if f, ok := s.farewell(peer.Farewell); ok {
 		text, _ := json.Marshal(f)
 		path := s.signed(farewellPath) + "&" + url.Values{"to": {peer.Run}, "farewell": {string(text)}}.Encode()
 		_, err := s.client.call(asking, http.MethodPost, s.store.Nodes[slices.Index(members(s.store), peer.Name)], path)
@@ -88,8 +104,12 @@ func (s *supervisor) firstToAnswer(ctx context.Context) *peerReport {
 	return nil
 }
 
-func (s *supervisor) farewell(disk election.Disk) (election.Farewell, bool) {
+// farewell takes that of the run before, which a short run has used up and may not have read.
+func (s *supervisor) farewell(last *election.Farewell) (election.Farewell, bool) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	return s.election.Farewell(disk)
+	if last != nil {
+		s.election.Recall(*last)
+	}
+	return s.election.Farewell(election.Disk{End: s.agent.has.End, System: s.agent.has.System})
 }

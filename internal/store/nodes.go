@@ -16,6 +16,7 @@ import (
 const NodesSetting = "cleave.nodes"
 
 // PromotingSetting is on while a managed node has yet to raise its sequences to their bounds. It then counts as a standby.
+// Sequences get bounds only while it is off.
 const PromotingSetting = "cleave.promoting"
 
 // DescribeNodes returns the value of NodesSetting.

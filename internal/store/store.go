@@ -319,6 +319,7 @@ func nodeConfigs(c *config.Cluster, sc config.Store) ([]*pgxpool.Config, error) 
 		}
 	}
 	var nodes []*pgxpool.Config
+	skipsTriggers := new(atomic.Bool)
 	for _, u := range urls {
 		parsed, err := ParseURL(u)
 		if err != nil {
@@ -331,6 +332,7 @@ func nodeConfigs(c *config.Cluster, sc config.Store) ([]*pgxpool.Config, error) 
 		parsed.ConnConfig.AfterConnect = func(ctx context.Context, conn *pgconn.PgConn) error { return greet(ctx, conn, sc.External != "") }
 		if sc.External == "" {
 			UseSecrets(&parsed.ConnConfig.Config, c)
+			skipLoginTriggers(&parsed.ConnConfig.Config, skipsTriggers)
 		}
 		nodes = append(nodes, splitHosts(parsed)...)
 	}

@@ -164,7 +164,7 @@ func restore(ctx context.Context, to *store.Primary, name, stamp string, plan bl
 		} else if err != nil {
 			return err
 		}
-		if _, err := tx.Exec(ctx, `RESET ALL; `+asReplica+catalogedit.Revive+`; SELECT cleave.watch_ddl(); SELECT cleave.reconcile()`+
+		if _, err := tx.Exec(ctx, store.ResetAll+asReplica+catalogedit.Revive+`; SELECT cleave.watch_ddl(); SELECT cleave.reconcile()`+
 			`; INSERT INTO cleave.split DEFAULT VALUES; SELECT cleave.guard_setval(), cleave.refuse_unwatched_ddl(), cleave.witness_all()`); err != nil {
 			return err
 		}

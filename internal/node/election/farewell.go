@@ -15,7 +15,7 @@ type Farewell struct {
 
 // Farewell takes the disk of a node that will give no further report. A larger store needs none, and could not tell when it is out of date.
 func (n *Node) Farewell(disk Disk) (f Farewell, ok bool) {
-	if f.Term = n.term; n.voter {
+	if f.Term = n.term; n.voter || n.hasLeft(disk) {
 		f.End, f.System = disk.End, disk.System
 	}
 	return f, n.informed && len(n.peers) == 3
@@ -34,9 +34,12 @@ func (n *Node) Recall(f Farewell) {
 
 // regainVote follows the first seal, if the disk is the one that the node has left.
 func (n *Node) regainVote() {
-	if f, disk := n.farewell, n.local.Disk; f.End.Timeline != 0 && n.local.Rebuilds == 0 && disk.End == f.End && disk.System == f.System {
-		n.voter = true
-	}
+	n.voter = n.voter || n.hasLeft(n.local.Disk)
+}
+
+func (n *Node) hasLeft(disk Disk) bool {
+	f := n.farewell
+	return f.End.Timeline != 0 && n.local.Rebuilds == 0 && disk.End == f.End && disk.System == f.System
 }
 
 // Witness keeps one peer's farewell. A run is a random name for one start of that peer's supervisor. Messages may come late, in any order.
@@ -59,6 +62,9 @@ func (w *Witness) Asked(run string) *Farewell {
 	}
 	return new(w.farewell)
 }
+
+// Forget follows a question that may have come from a run of the peer which gives no name.
+func (w *Witness) Forget() { w.leftBy = 0 }
 
 // Keep takes a farewell, unless another run has asked since that run first did.
 func (w *Witness) Keep(run string, f Farewell) bool {

@@ -98,16 +98,17 @@ func (r *raiser) isNeeded(ctx context.Context, end wal.Position) bool {
 	return has || err != nil
 }
 
-// shutOut refuses logins, and ends the sessions of direct clients. cleave's own processes wait for store.PromotingSetting.
+// shutOut refuses logins, and ends the sessions of direct clients. cleave's own processes wait for store.PromotingSetting, and their
+// logins fire no trigger meanwhile.
 func (r *raiser) shutOut(ctx context.Context) error {
 	settings := r.server.standbySettings()
-	settings[store.PromotingSetting] = "on"
+	if settings[store.PromotingSetting] = "on"; hasLoginTriggers.Load() {
+		settings[triggersSetting] = "off"
+	}
 	if err := errors.Join(r.server.writeAccess(false), r.server.writeConfigFile(settings)); err != nil {
 		return err
 	}
-	if r.signal(syscall.SIGHUP); !r.admitted.Load() {
-		return nil
-	}
+	r.signal(syscall.SIGHUP)
 	spared, err := r.awaitShut(ctx)
 	if sqlstate.Of(err) == sqlstate.CannotConnectNow { // so it has never had a session
 		return nil
@@ -122,12 +123,12 @@ func (r *raiser) shutOut(ctx context.Context) error {
 	return nil
 }
 
-// awaitShut returns the processes that may stay, once the postmaster has read the new rules.
+// awaitShut returns the processes that may stay, once the postmaster has read the new rules. One has no state until its login is over.
 func (r *raiser) awaitShut(ctx context.Context) (spared []int, err error) {
 	for shut := false; !shut; {
 		err = r.use(ctx, func(conn *pgx.Conn) error {
 			return conn.QueryRow(ctx, `SELECT current_setting($1) = 'on', ARRAY(
-				SELECT pid FROM pg_stat_activity WHERE backend_type NOT IN ('client backend', 'walsender') OR usename = $2
+				SELECT pid FROM pg_stat_activity WHERE backend_type NOT IN ('client backend', 'walsender') OR usename = $2 AND state <> 'starting'
 				UNION ALL SELECT pid FROM pg_locks WHERE locktype = 'advisory' AND classid = $3 AND pid IS NOT NULL)`,
 				store.PromotingSetting, config.SystemUser, xact.OriginLockClass).Scan(&shut, &spared)
 		})
@@ -136,6 +137,16 @@ func (r *raiser) awaitShut(ctx context.Context) (spared []int, err error) {
 		}
 	}
 	return spared, nil
+}
+
+// AllowBounds tells a primary whether every node that could be the next is known to raise the sequences.
+func (p *Process) AllowBounds(allow bool) error {
+	defer p.signal(syscall.SIGHUP)
+	settings := p.server.configured()
+	if allow {
+		settings[store.PromotingSetting] = "off"
+	}
+	return p.server.writeConfigFile(settings)
 }
 
 // raise waits for no standby. Whatever follows from it comes later in the same log.

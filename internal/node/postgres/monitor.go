@@ -104,7 +104,7 @@ func (m *monitor) use(ctx context.Context, do func(*pgx.Conn) error) (err error)
 
 const stateSQL = `
 	SELECT standby,
-		coalesce(CASE WHEN standby THEN pg_last_wal_receive_lsn() ELSE (SELECT max(flush_lsn) FROM pg_stat_get_wal_senders()) END - '0/0', 0),
+		coalesce(CASE WHEN standby THEN pg_last_wal_receive_lsn() ELSE (SELECT max(flush_lsn) FROM pg_stat_get_wal_senders() WHERE sync_priority > 0) END - '0/0', 0),
 		coalesce(pg_last_wal_replay_lsn() - '0/0', 0),
 		CASE WHEN standby THEN coalesce(received_tli, 0) ELSE ` + timelineSQL + ` END,
 		coalesce(CASE WHEN standby THEN flushed_lsn ELSE pg_current_wal_flush_lsn() END - '0/0', 0),

@@ -73,9 +73,12 @@ func (s *Server) take(ctx context.Context) error {
 		return err
 	}
 	if s.Full() {
-		return nil // the node can still report its log, and it writes these files before each start
+		return s.noteVersion(ctx) // the node can still report its log, and it writes these files before each start
 	}
-	return errors.Join(s.writeCertificates(), s.checkSettings(ctx))
+	if err := errors.Join(s.writeCertificates(), s.checkSettings(ctx)); err != nil {
+		return err
+	}
+	return s.noteVersion(ctx)
 }
 
 // Close gives the directory up.

@@ -12,8 +12,10 @@ CREATE TABLE cleave.bounds (
     run      timestamptz NOT NULL DEFAULT pg_postmaster_start_time()
 );
 
--- A subscription's worker starts with a promotion, and could draw before the raise. This sees one whose commit has yet to show.
-CREATE FUNCTION cleave.may_subscribe() RETURNS boolean LANGUAGE sql RETURN pg_relation_size('pg_subscription', 'main') > 0;
+-- The node says whether all its peers would raise. A subscription's worker starts with a promotion, and could draw before that.
+-- This sees one whose commit has yet to show.
+CREATE FUNCTION cleave.may_bound() RETURNS boolean LANGUAGE sql
+RETURN current_setting('cleave.promoting', true) = 'off' AND pg_relation_size('pg_subscription', 'main') = 0;
 
 -- Says whether all that has been drawn from a sequence is under a ceiling that cleave.keep_draws has given in this run of the server.
 CREATE FUNCTION cleave.is_kept(token text, name text, ceiling bigint[]) RETURNS boolean LANGUAGE plpgsql
@@ -26,7 +28,7 @@ BEGIN
     seq := to_regclass(name);
     last := pg_sequence_last_value(seq);
     RETURN (last BETWEEN SYMMETRIC ceiling[3] AND ceiling[4] AND pg_relation_filenode(seq)::bigint = ceiling[1]
-        AND coalesce(pg_sequence_last_value('cleave.last_setval'), 0) = ceiling[2] AND (ceiling[5] = 0 OR NOT cleave.may_subscribe())) IS TRUE;
+        AND coalesce(pg_sequence_last_value('cleave.last_setval'), 0) = ceiling[2] AND (ceiling[5] = 0 OR cleave.may_bound())) IS TRUE;
 EXCEPTION WHEN internal_error OR wrong_object_type OR lock_not_available OR insufficient_privilege THEN -- the first, if it has just been dropped
     RETURN false;
 END $$;
@@ -70,7 +72,7 @@ DECLARE
     stands bigint;
 BEGIN
     ceiling := cleave.logged_ceiling(seq);
-    IF (ceiling[:2] = was[:2] AND NOT seq.seqcycle AND current_setting('cleave.promoting', true) = 'off' AND NOT cleave.may_subscribe()) IS NOT TRUE THEN
+    IF (ceiling[:2] = was[:2] AND NOT seq.seqcycle AND cleave.may_bound()) IS NOT TRUE THEN
         RETURN;
     END IF;
     ahead := least(greatest((ceiling[3]::numeric - was[3]) / seq.seqincrement, 0) * 2 / greatest(extract(epoch FROM age), 0.25), 100000);
@@ -80,6 +82,7 @@ BEGIN
         AND ceiling[3] + 100 * (wanted - ceiling[3]) BETWEEN seq.seqmin AND seq.seqmax
         AND (SELECT relpersistence = 'p' FROM pg_class WHERE oid = seq.seqrelid)
         AND current_setting('shared_preload_libraries') ~ '^([ ,"]|pg_stat_statements|auto_explain)*$' -- another may have a worker that draws
+        AND NOT EXISTS (SELECT FROM pg_db_role_setting, unnest(setconfig) s WHERE s ^@ 'event_triggers=' AND s <> 'event_triggers=off') -- or a login could
     THEN
         PERFORM pg_advisory_xact_lock(hashtextextended('cleave bounds', 0));
         IF coalesce(pg_sequence_last_value('cleave.last_setval'), 0) = ceiling[2] THEN -- or it could replace a newer bound
@@ -116,4 +119,4 @@ BEGIN
     END LOOP;
 END $$;
 
-REVOKE ALL ON FUNCTION cleave.may_subscribe, cleave.setval_lock, cleave.is_being_set, cleave.logged_ceiling, cleave.keep_draws, cleave.raise_sequences FROM PUBLIC;
+REVOKE ALL ON FUNCTION cleave.may_bound, cleave.setval_lock, cleave.is_being_set, cleave.logged_ceiling, cleave.keep_draws, cleave.raise_sequences FROM PUBLIC;
