@@ -52,10 +52,9 @@ func (x *Executor) runAhead(p *txn.Participant, r *state.Request) (tag string, e
 	}
 	lasts := x.Tx.Connected() || r.Alone
 	if r.Listing = x.listingAhead(p, r, lasts); lasts && r.Listing == nil {
-		x.Tx.StartBarrier(p)
-	} else { // a statement in another store is likely to retire it before the commit
-		defer x.helpIfStuck(p, r.Writes[0].Qualified).Stop()
+		x.Tx.StartBarrier(p) // otherwise a statement in another store is likely to retire it before the commit
 	}
+	defer x.helpIfStuck(p, r.Writes[0].Qualified)()
 	if x.NoteUse(p, r); !first {
 		x.conns.Of(p).ranAhead++
 		p.Owe(beforeAhead)

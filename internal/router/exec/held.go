@@ -1,8 +1,6 @@
 package exec
 
 import (
-	"time"
-
 	"cleave/internal/base/timing"
 	"cleave/internal/commit/xact"
 	"cleave/internal/pg/sqlstate"
@@ -20,7 +18,7 @@ import (
 // runHeld is false, and the client has had nothing, if the statement must pass its barrier after all.
 func (x *Executor) runHeld(p *txn.Participant, r *state.Request) (tag string, done bool, err error) {
 	switch keys, locked := x.Deferral.KeyedRows(r); {
-	case locked && !txn.HasCrossedParents(p.Store.Last().State, r.Plan):
+	case locked && !txn.KeysReadCrossed(p.Store.Last().State, r.Plan):
 		tag, err = x.runPlainly(p, r, strategy.Inside)
 		return tag, true, err
 	case keys > 0 && !r.MayWrite && x.mayWaitForDecided():
@@ -38,14 +36,14 @@ func (x *Executor) mayWaitForDecided() bool {
 }
 
 // helpIfStuck begins a barrier once a statement has waited a while. Its row may be held by a participant that only a barrier will finish soon.
-func (x *Executor) helpIfStuck(p *txn.Participant, table string) *time.Timer {
-	return time.AfterFunc(stuckAhead, func() { x.Tx.BarrierFor([]xact.Table{{Store: p.Store, Name: table}}) })
+func (x *Executor) helpIfStuck(p *txn.Participant, table string) (stop func()) {
+	return x.Tx.BarrierBeside(xact.Table{Store: p.Store, Name: table}, stuckAhead)
 }
 
 // lockAhead takes a listing along, which tells whether an error may have come of a row's old version.
 func (x *Executor) lockAhead(p *txn.Participant, r *state.Request, keys int) (tag string, done bool, err error) {
 	table, listing := r.Locks[0].Root.Qualified, &state.Listing{}
-	defer x.helpIfStuck(p, table).Stop()
+	defer x.helpIfStuck(p, table)()
 	r.Listing = listing
 	tag, done, err = x.lockAllKeys(p, r, keys)
 	if r.Listing = nil; err == nil || !listing.Answered() || !mayComeOfVersion(err) {

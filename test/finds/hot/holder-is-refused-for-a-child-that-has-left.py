@@ -5,7 +5,6 @@ An update of a row that the transaction has locked passes no barrier (runHeld, i
 has crossed parents, and its keys look at the children too. PostgreSQL's check does not wait for a child whose reference is being changed.
 The pause of a router only widens a window that every cross-store commit has. With CONTROL=1 the holder waits until that commit is answered.
 """
-# Expected to fail, by a race.
 import signal
 import threading
 import time
