@@ -50,3 +50,22 @@ On 48 virtual machines, some of which lost half of their CPU, three cuts in four
 - Routers still take their own cuts for joins in a transaction, for `SERIALIZABLE`, and for reads and writes of several rows. Those snapshots cannot be imported, and their rests are only aligned.
 - A cut of all stores waits for the slowest. Leaving one out would fail the transactions that come to need it.
 - Lone joins go through the coordinator too from five routers on. [That was once slower](cut.md), and has not been timed again.
+
+## Concurrent index builds
+
+`CREATE INDEX CONCURRENTLY` and `REINDEX CONCURRENTLY` leave out the rows that only older snapshots show, and so wait for whoever has one. They list those once.
+A reader that imports afterwards is [on no list](bugs/repeatable-read-loses-rows-after-a-concurrent-index.md), and the exporter ends when it has. The design above took a snapshot for a thing that can be handed on freely, and it is not.
+
+| Way out | Verdict |
+| --- | --- |
+| Take the shortcut out | Right, and 400 lines less. But the gates' share of the time grows with the routers again, and joins import too. |
+| Import everywhere at once | It only narrows the window. |
+| The exporter stays while a build waits, until its readers end | Wrong if it is lost meanwhile. A reader's DDL would also deadlock with it, unseen. |
+| A router's build announces itself, and no cut is shared meanwhile | It misses a direct `REINDEX`, for which PostgreSQL 15 and 16 have no event trigger. |
+| A reader that finds a build waiting locks `pg_index`, to hold it up | It fails nobody, and holds up every other index for as long as a report runs. |
+| **The reader confirms its import** | It fails only if a build has begun that wait since the export, or the exporter has gone. |
+
+None but the last was built. `pg_stat_get_progress_info` shows a builder's phase outside any snapshot. One that was waiting before the export has the older snapshot, so the exporter notes those, and an hour's wait fails nobody.
+The exporter takes a transaction id only to be asked after: the server clears that together with its `xmin`, before any waiter wakes, while its snapshot's file and its locks last a moment longer. `models/index_build.pml` needs each of the three steps.
+
+**Left:** a superuser who turns `track_activities` off hides the builder.

@@ -32,7 +32,7 @@ func TestTransactionsShareCuts(t *testing.T) {
 	const begin, add = `BEGIN ISOLATION LEVEL REPEATABLE READ`, `UPDATE a SET n = n + 1; UPDATE b SET n = n + 1; UPDATE c SET n = n + 1`
 	read := func(conn *pgx.Conn, table string) int { return number(t, conn, `SELECT n FROM `+table) }
 	awaitImport := func(store string) {
-		awaitBackend(t, pgtest.Connect(t, c.StoreDSN(store)), `query LIKE 'SET TRANSACTION SNAPSHOT%' AND state = 'idle in transaction'`)
+		awaitBackend(t, pgtest.Connect(t, c.StoreDSN(store)), `query LIKE 'SELECT cleave.confirm_import%' AND state = 'idle in transaction'`)
 	}
 
 	t.Run("beside commits", func(t *testing.T) {

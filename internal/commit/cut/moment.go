@@ -16,6 +16,8 @@ import (
 	"cleave/internal/base/combine"
 	"cleave/internal/commit/xact"
 	"cleave/internal/pg/literal"
+	"cleave/internal/pg/sqlstate"
+	"cleave/internal/pg/wire"
 	"cleave/internal/store"
 )
 
@@ -29,7 +31,10 @@ const (
 	lastingLimit = store.HoldLimit
 )
 
-const exportSQL = `BEGIN ISOLATION LEVEL REPEATABLE READ; %s SET LOCAL idle_in_transaction_session_timeout = %d; SELECT pg_export_snapshot()`
+const (
+	buildersSQL = `BEGIN; SELECT cleave.awaiting_snapshots(); COMMIT;`
+	exportSQL   = `BEGIN ISOLATION LEVEL REPEATABLE READ; %s SET LOCAL idle_in_transaction_session_timeout = %d; SELECT pg_current_xact_id(), pg_export_snapshot()`
+)
 
 // Moment is the snapshots of one cut. They can be imported until the last reader leaves, and for longestLimit at most unless it Lasts.
 type Moment struct {
@@ -51,12 +56,23 @@ type export struct {
 type snapshot struct {
 	Name string
 	Run  int64
+
+	Exporter, Harmless string // for cleave.confirm_import
 }
 
-// Import returns the statement that gives a transaction the snapshot of a primary's store, or false if that was taken on another.
-func (m *Moment) Import(on *store.Primary) (string, bool) {
+// Import returns the queries that give a transaction the snapshot of a primary's store, or nil if that was taken on another.
+func (m *Moment) Import(on *store.Primary) []wire.Query {
 	e := m.exports.Of(on.Store)
-	return e.importSQL(), e.Run == on.Run()
+	if e.Run != on.Run() {
+		return nil
+	}
+	return []wire.Query{{SQL: e.importSQL(), Once: true}, wire.Text(`SELECT cleave.confirm_import($1, $2)`, e.Exporter, e.Harmless)}
+}
+
+// IsFailedImport says whether an error is one of those queries'.
+func IsFailedImport(err error) bool {
+	e, ok := errors.AsType[*pgconn.PgError](err)
+	return ok && (e.Routine == "ImportSnapshot" || e.Routine == "SetTransactionSnapshot" || e.Code == sqlstate.LateImport)
 }
 
 func (s snapshot) importSQL() string { return "SET TRANSACTION SNAPSHOT " + literal.Text(s.Name) }
@@ -207,17 +223,20 @@ func (m *Moment) snapshot(ctx context.Context, again bool) error {
 	ctx, cancel := context.WithTimeout(ctx, longestLimit)
 	defer cancel()
 	err := m.each(func(at *store.Store, e *export) error {
-		var imports string
+		builders, imports := buildersSQL, ""
 		if again && e.Run != e.grant.Run() {
 			return ErrDisbanded
 		} else if again {
-			imports = e.importSQL() + ";"
+			builders, imports = "", fmt.Sprintf("%s; SELECT cleave.confirm_import(%s, %s);", e.importSQL(), literal.Text(e.Exporter), literal.Text(e.Harmless))
 		}
-		results, err := e.conn.Conn().PgConn().Exec(ctx, fmt.Sprintf(exportSQL, imports, (m.limit()+3*longestLimit).Milliseconds())).ReadAll()
+		results, err := e.conn.Conn().PgConn().Exec(ctx, builders+fmt.Sprintf(exportSQL, imports, (m.limit()+3*longestLimit).Milliseconds())).ReadAll()
 		if err != nil {
 			return err
 		}
-		e.snapshot = snapshot{string(results[len(results)-1].Rows[0][0]), e.grant.Run()}
+		exported := results[len(results)-1].Rows[0]
+		if e.Exporter, e.Name, e.Run = string(exported[0]), string(exported[1]), e.grant.Run(); !again {
+			e.Harmless = string(results[1].Rows[0][0])
+		}
 		return at.Vouch(ctx, e.grant)
 	})
 	if err != nil {

@@ -77,6 +77,7 @@ const (
 	TriggerNote = "CL050" // a trigger's stand-in tells the router of an event
 	RowNote     = "CL052" // cleave.note_row tells it that a row has been stored
 	Outplanned  = "CL040" // a note that the schema may be later than a statement's plan
+	LateImport  = "CL041" // an index that is being built may lack rows of the snapshot that has just been imported
 )
 
 // Errorf returns an error that a router sends to its client as it stands.

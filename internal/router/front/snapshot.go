@@ -33,6 +33,20 @@ func (s *session) countAsQuery(st *statement) error {
 	return tx.TakeSnapshot(st.Plan, s.likelyStore(st))
 }
 
+// snapshotForUtility does the same for CLOSE and DEALLOCATE, which take a snapshot although they read nothing.
+func (s *session) snapshotForUtility(r *state.Request) error {
+	tx := &s.Tx
+	if tx.Queried || tx.State == state.NoTransaction || r.Alone || !tx.KeepsSnapshot() {
+		return nil
+	}
+	at := s.Tracker.AnyStore()
+	if holders := s.cursorHolders(); r.Kind == analyze.CloseCursor && len(holders) > 0 {
+		at = holders[0].Store
+	}
+	tx.SurveyOwners()
+	return tx.TakeSnapshot(r.Plan, at)
+}
+
 // isBoundNext says whether the client's next message, but for a Describe, is a statement's Bind.
 func (s *session) isBoundNext(st *statement) bool {
 	_, _, _ = s.in.Peek() // the next read reports any error

@@ -8,8 +8,6 @@ import (
 	"sync"
 	"time"
 
-	"github.com/jackc/pgx/v5/pgconn"
-
 	"cleave/internal/commit/cut"
 	"cleave/internal/commit/xact"
 	"cleave/internal/pg/auth"
@@ -200,19 +198,16 @@ func (tx *Tx) importFor(p *Participant) ([]wire.Query, error) {
 
 // queries returns nil if the connection's server is not the snapshot's.
 func (im *imports) queries(conn *pool.Conn) []wire.Query {
-	sql, good := im.moment.Import(conn.Primary)
-	switch {
-	case !good:
-		return nil
-	case im.SetsMode:
-		return []wire.Query{setRepeatableRead, {SQL: sql, Once: true}}
+	queries := im.moment.Import(conn.Primary)
+	if queries != nil && im.SetsMode {
+		return slices.Insert(queries, 0, setRepeatableRead)
 	}
-	return []wire.Query{{SQL: sql, Once: true}}
+	return queries
 }
 
 // noteImport follows the pipeline that had one.
 func (tx *Tx) noteImport(p *Participant, err error) error {
-	if p.importing = false; isFailedImport(err) {
+	if p.importing = false; cut.IsFailedImport(err) {
 		p.conn.Close()
 		return errSnapshotGone(p.Store)
 	}
@@ -222,11 +217,6 @@ func (tx *Tx) noteImport(p *Participant, err error) error {
 		im.noteDone(p.Store)
 	}
 	return err
-}
-
-func isFailedImport(err error) bool {
-	e, ok := errors.AsType[*pgconn.PgError](err)
-	return ok && (e.Routine == "ImportSnapshot" || e.Routine == "SetTransactionSnapshot")
 }
 
 func errSnapshotGone(at *store.Store) error {
@@ -321,10 +311,12 @@ func (tx *Tx) adopt(p *Participant) error {
 	if ahead.conn == nil {
 		return nil
 	}
-	if !tx.session.Adopted(im.Importer, ahead.conn) {
+	owed, fits := tx.session.Adopted(im.Importer, ahead.conn)
+	if !fits {
 		return errSnapshotGone(p.Store)
 	}
 	tx.Reserve(p, ahead.conn, ahead.began)
+	p.owed = append(owed, p.owed...)
 	if p.imported = true; im.Timed {
 		p.Owe(restartTimer)
 	}

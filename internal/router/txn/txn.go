@@ -104,8 +104,8 @@ type Session interface {
 	ModeMayEnd() bool
 	// Importer says how the transaction begins on a cut that it shares, or false if it needs one of its own.
 	Importer() (Importer, bool)
-	// Adopted is told of a connection that was lent to that Importer, and says whether it still suits the session.
-	Adopted(Importer, *pool.Conn) bool
+	// Adopted is told of a connection that was lent to that Importer, and says whether it still suits the session, once it has run some queries.
+	Adopted(Importer, *pool.Conn) (owed []wire.Query, fits bool)
 	// Spares says whether a version of the schema has left alone all that a plan reaches.
 	Spares(version int64, plan *analyze.Plan) bool
 	// Dropped says that a participant has been rolled back, to begin again.

@@ -317,7 +317,7 @@ func TestTheSchemaIsPrivateWhateverTheDefaultPrivileges(t *testing.T) {
 	// Any other function has only its caller's rights, is a trigger, or demands the router's token.
 	assert.Equal(t, []string{
 		"admit_columns", "admit_last_value", "admit_log", "admit_sessions", "admit_setval", "admit_statistics",
-		"admit_to_shell", "await_backend", "call_stack", "client", "client_query", "connection_name", "doom", "enable_own_triggers", "end_ear", "first_id", "follows", "heed_warnings", "hide_parameters",
+		"admit_to_shell", "await_backend", "call_stack", "client", "client_query", "confirm_import", "connection_name", "doom", "enable_own_triggers", "end_ear", "first_id", "follows", "heed_warnings", "hide_parameters",
 		"is_broadcast", "is_handing", "is_maintaining", "is_relay", "is_router", "is_skipping", "is_steady", "is_trial", "is_ungrouped_here", "last_disturbance", "last_insert", "last_lock_note",
 		"latest_place", "listing", "mark_head", "mark_round", "note_draw", "note_overtaken", "pass_gate", "pg_backend_pid", "plans_ahead", "plans_for_ddl", "refuse", "refuse_partial_dump", "require_replayed",
 		"require_team", "row_versions", "sees_opening", "size_of_files", "used_relations",

@@ -48,11 +48,19 @@ func (c *Conn) hasCustom(s *Settings) bool {
 	return true
 }
 
-func (c *Conn) queueDefinitions(s *Settings) {
+// Definitions returns the queries that define those of them which it may lack.
+func (c *Conn) Definitions(s *Settings) (queries []wire.Query) {
 	const define = `SELECT pg_catalog.set_config($1, NULL, false) WHERE pg_catalog.current_setting($1, true) IS NULL`
 	for _, name := range s.custom {
 		if c.MayDefine(name); !c.custom[name] {
-			c.QueueSilent(new(wire.Text(define, name)))
+			queries = append(queries, wire.Text(define, name))
 		}
+	}
+	return queries
+}
+
+func (c *Conn) queueDefinitions(s *Settings) {
+	for _, q := range c.Definitions(s) {
+		c.QueueSilent(&q)
 	}
 }

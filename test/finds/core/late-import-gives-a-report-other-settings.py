@@ -1,5 +1,4 @@
 #!/usr/bin/python3
-# Expected to fail.
 """A REPEATABLE READ transaction that comes to a store after 100 ms gets a connection that does not match its session. It reads '' for a custom setting
 that only another session has set, NULL for one that it has set and rolled back, and its role's default where RESET should bring back a start-up option.
 No fault is needed. Breaks E1, E2 and T1.
@@ -31,7 +30,7 @@ def report(dsn: str, statements: list[str], imported: bool) -> object:
         conn.execute("BEGIN" if CONTROL else "BEGIN ISOLATION LEVEL REPEATABLE READ")
         conn.execute("SELECT FROM orders")
         deadline = time.monotonic() + 3
-        while imported and time.monotonic() < deadline and not store.execute("SELECT FROM pg_stat_activity WHERE query ~ '^SET TRANSACTION SNAPSHOT' AND xact_start IS NOT NULL").rowcount:
+        while imported and time.monotonic() < deadline and not store.execute("SELECT FROM pg_stat_activity WHERE query ~ '^(SET TRANSACTION SNAPSHOT|SELECT cleave.confirm_import)' AND xact_start IS NOT NULL").rowcount:
             time.sleep(0.05)
         got = [answer(conn, sql) for sql in statements][-1]
         conn.execute("ROLLBACK")
