@@ -10,10 +10,10 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
-	"regexp"
 	"slices"
 	"strconv"
 	"strings"
+	"sync"
 	"sync/atomic"
 
 	"github.com/jackc/pgx/v5"
@@ -32,14 +32,18 @@ type Copy struct {
 	path     []string
 
 	described atomic.Pointer[form] // once a store has
+	ranAs     sync.Map             // the roles for which it has run to its end, if it is straight
 
 	inputs, outputs []column // its arguments, or a trigger's variables; its result, or its OUT parameters
 	calls           []*call
 	blocks          []*block
-	body            string // has a mark for each part that depends on the types of a call's results
-	straight        bool   // see runStraight
-	countsMatter    bool   // it looks at FOUND or ROW_COUNT
-	assignsTimes    bool   // it may make a time of a text, which a store would read by its own clock
+	body            string   // has a mark for each part that depends on the types of a call's results
+	straight        bool     // see runStraight
+	countsMatter    bool     // it looks at FOUND or ROW_COUNT
+	fields          []string // those of a trigger's rows that it names
+	wholeRows       bool     // it may look at the others too
+	collates        bool     // a variable's collation may matter to it
+	assignsTimes    bool     // it may make a time of a text, which a store would read by its own clock
 }
 
 type column struct {
@@ -93,7 +97,7 @@ func (c *Copy) make(cache *analyze.Cache) error {
 	if c.assignsTimes = cache.AssignsTimes(c.function); c.assignsTimes && timeWord.MatchString(c.function.Source) {
 		return errors.New("may assign 'now' or its like to a variable. Write now()")
 	}
-	w := &writer{Copy: c, cache: cache, scope: map[string]variable{"found": {}}}
+	w := &writer{Copy: c, cache: cache, scope: map[string]variable{"found": {sample: "NULL::bool"}}}
 	if c.function.Language == "sql" {
 		clear(w.scope)
 	}
@@ -116,7 +120,10 @@ func (c *Copy) make(cache *analyze.Cache) error {
 		body = "<<cleave_body>> BEGIN " + body + " END; " + w.converted("cleave_returned.f1")
 		w.declarations.WriteString("cleave_returned record;")
 	}
-	c.body = fmt.Sprintf("<<%s>> DECLARE %s BEGIN %s END;", quote(c.function.Name), &w.declarations, body)
+	c.body = fmt.Sprintf("<<%s>> DECLARE %s BEGIN %s %s END;", quote(c.function.Name), &w.declarations, markOf(0, proofMark), body)
+	if w.err == nil && c.collates && slices.ContainsFunc(c.inputs, func(input column) bool { return c.trigger.Table == nil && input.sqlType == `"name"` }) {
+		return errors.New("takes a name, which gives its variables collation C")
+	}
 	return w.err
 }
 
@@ -136,7 +143,7 @@ var triggerVariables = []column{
 }
 
 func (w *writer) declare(c column, given bool) {
-	w.scope[c.name] = variable{}
+	w.scope[c.name] = variable{sample: "NULL::" + c.sqlType, fired: w.trigger.Table != nil && (c.name == "old" || c.name == "new")}
 	if fmt.Fprintf(&w.declarations, "%s %s", quote(c.name), c.sqlType); given {
 		w.inputs = append(w.inputs, c)
 		fmt.Fprintf(&w.declarations, " := cleave_values[%d]::%s", len(w.inputs), c.sqlType)
@@ -154,7 +161,7 @@ func (w *writer) declareInputs() error {
 			}
 		}
 		w.outputs = []column{{sqlType: table.Qualified}}
-		w.carries(table)
+		w.passesRows(table, tokens)
 		return w.err
 	}
 	return w.declareParameters()
@@ -177,14 +184,14 @@ func (w *writer) declareParameters() error {
 		}
 		if isVariable {
 			if w.declare(c, isInput(p)); c.name != alias {
-				w.scope[alias] = variable{}
+				w.scope[alias] = w.scope[c.name]
 				fmt.Fprintf(&w.declarations, "%s ALIAS FOR %s; ", alias, quote(c.name))
 			}
 		}
 		if !isInput(p) || p.Mode == pg.FunctionParameterMode_FUNC_PARAM_INOUT {
 			w.outputs, w.hasOut = append(w.outputs, c), true
 		}
-		if isInput(p) && quirksOf(w.cache.Catalog(), c.sqlType)&catalog.HasLength != 0 {
+		if short := catalog.IsDomain | catalog.HasLength; isInput(p) && quirksOf(w.catalog, c.sqlType)&short == short {
 			w.fail("takes a value of %s, a domain with a length", c.sqlType)
 		}
 	}
@@ -192,9 +199,10 @@ func (w *writer) declareParameters() error {
 		w.outputs = []column{{sqlType: typeName(result)}}
 	}
 	for _, c := range slices.Concat(w.inputs, w.outputs) {
-		if inexact.MatchString(c.sqlType) || w.hasOut && strings.HasPrefix(c.name, "cleave_arg_") && slices.Contains(w.outputs, c) {
-			return fmt.Errorf("takes or returns a value of type %s, or has an OUT parameter with no name", c.sqlType)
+		if w.hasOut && strings.HasPrefix(c.name, "cleave_arg_") && slices.Contains(w.outputs, c) {
+			return errors.New("has an OUT parameter with no name")
 		}
+		w.passes(c.sqlType)
 		w.carriesDeclared(c.sqlType)
 	}
 	return w.err
@@ -222,9 +230,6 @@ func typeName(t *pg.TypeName) string {
 }
 
 func quote(name string) string { return pgx.Identifier{name}.Sanitize() }
-
-// timeWord matches a value, a field or a constant that a time type would read by the clock.
-var timeWord = regexp.MustCompile(`(?i)(^|[({,'"])\s*(now|(today|tomorrow|yesterday)[\s\d:.+-]*)\s*($|[)},'"])`)
 
 // nameArguments puts names in place of $1 and its like.
 func nameArguments(source string) string {
@@ -268,7 +273,7 @@ func (w *writer) screen() error {
 }
 
 func (w *writer) joined(from, n int) (text string) {
-	for _, t := range w.tokens[from:min(from+n, len(w.tokens))] {
+	for _, t := range w.tokens[min(from, len(w.tokens)):min(from+n, len(w.tokens))] {
 		text += t.Text
 	}
 	return text

@@ -5,10 +5,10 @@ import (
 	"strconv"
 	"strings"
 
+	"github.com/jackc/pgx/v5/pgproto3"
 	pg "github.com/pganalyze/pg_query_go/v6"
 	"google.golang.org/protobuf/proto"
 
-	"cleave/internal/pg/unsupported"
 	"cleave/internal/sql/analyze"
 	"cleave/internal/sql/catalog"
 )
@@ -37,9 +37,9 @@ func (w *writer) trial(tree *pg.Node) string {
 	}
 	code := "BEGIN " + w.print(tree) + "; EXCEPTION WHEN undefined_column THEN NULL; "
 	if w.function.Language == "sql" { // where a column goes ahead of a parameter
-		code += "WHEN ambiguous_column THEN RAISE feature_not_supported USING MESSAGE = 'in a function that uses several stores, ' || SQLERRM; " // unsupported.StoredCode
+		code += "WHEN ambiguous_column THEN " + event(refuseEvent, 0, "SQLERRM") + " RETURN; "
 	}
-	return code + "END;"
+	return code + "WHEN OTHERS THEN " + event(trialEvent, 0) + " RAISE; END;"
 }
 
 // endWith adds an expression to the part of a MERGE's clause that is read last.
@@ -74,32 +74,58 @@ func after(tree *pg.Node, targets ...*pg.Node) *pg.Node {
 	}}}
 }
 
+func columnsOf(d Describer, fields []pgproto3.FieldDescription) ([]column, error) {
+	columns := []column{}
+	for _, field := range fields {
+		name, err := d.TypeName(field.DataTypeOID, field.TypeModifier)
+		if err != nil {
+			return nil, err
+		}
+		columns = append(columns, column{name: string(field.Name), sqlType: name, oid: field.DataTypeOID, modifier: field.TypeModifier})
+	}
+	return columns, nil
+}
+
+// resultsOf returns the columns that a copy takes from a call, or refuses them. Sample returns an expression of a parameter's type.
+func (c *Copy) resultsOf(d Describer, of *call, fields []pgproto3.FieldDescription, sample func(n int) string) ([]column, error) {
+	columns, err := columnsOf(d, fields)
+	if err == nil && of.described != "" && len(columns) > 0 {
+		err = c.withDomains(d, replaceParameters(of.described, func(n int) string { return "(" + sample(n) + ")" }), columns)
+	}
+	for i := 0; err == nil && i < len(columns); i++ {
+		if why := unfit(c.catalog, columns[i].sqlType); why != nil {
+			err = c.refusal("it %v, in the result of: %s", why, analyze.Abridge(of.sql, 80))
+		}
+	}
+	return columns, err
+}
+
 // withDomains gives the columns of a call that fills a record their domains. An array of a domain is described as what it is.
-func (r *run) withDomains(described string, columns []column) error {
+func (c *Copy) withDomains(d Describer, described string, columns []column) error {
 	var arrays, names []string
-	for i, c := range columns {
+	for i, column := range columns {
 		name := "c" + strconv.Itoa(i)
-		if names = append(names, name); c.oid == voidOID {
+		if names = append(names, name); column.oid == voidOID {
 			name = "0"
 		}
 		arrays = append(arrays, "ARRAY["+name+"]")
 	}
 	sql := fmt.Sprintf("%s %s FROM cleave_call c (%s)", described, strings.Join(arrays, ", "), strings.Join(names, ", "))
-	fields, err := r.session.Describe(sql)
+	fields, err := d.Describe(sql)
 	if err != nil {
 		return err
 	}
 	for i, field := range fields {
-		array, err := r.session.TypeName(field.DataTypeOID, -1)
+		array, err := d.TypeName(field.DataTypeOID, -1)
 		if err != nil {
 			return err
 		}
-		quirks, name := quirksOf(r.catalog, array), catalog.SplitName(strings.TrimSuffix(array, "[]"))
+		quirks, name := quirksOf(c.catalog, array), catalog.SplitName(strings.TrimSuffix(array, "[]"))
 		if field.DataTypeOID == columns[i].oid || quirks&catalog.IsDomain == 0 {
 			continue
 		}
-		if _, checked := r.catalog.CheckClock(name[len(name)-1]); checked || quirks&(catalog.Unvalidated|catalog.Collated) != 0 {
-			return unsupported.StoredCode.Errorf("function %s uses several stores, and cannot keep a value of type %s in a record", r.function.Name, array)
+		if _, checked := c.catalog.CheckClock(name[len(name)-1]); checked || quirks&(catalog.Unvalidated|catalog.Collated) != 0 {
+			return c.refusal("it cannot keep a value of type %s in a record", array)
 		}
 		columns[i].sqlType, columns[i].domain = strings.TrimSuffix(array, "[]"), true
 	}

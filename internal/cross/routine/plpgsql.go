@@ -1,9 +1,11 @@
 package routine
 
 import (
+	"cmp"
 	"fmt"
 	"maps"
 	"slices"
+	"strconv"
 	"strings"
 
 	"cleave/internal/sql/analyze"
@@ -37,6 +39,8 @@ type variable struct {
 	label  bool
 	record bool   // of no named type
 	loop   **call // that has filled it, while nothing else has
+	fired  bool   // it is a trigger's row
+	sample string // an expression of its type, if that is known. A record has a name of its own here; see Survey.sampleOf.
 }
 
 func (w *writer) fail(format string, args ...any) {
@@ -242,7 +246,7 @@ func (w *writer) blockBody(label string) string {
 	body := w.statements()
 	if w.block = b.within; w.take("exception") {
 		b.protected, body = true, event(savepointEvent, b.number)+body+" EXCEPTION "
-		w.scope["sqlstate"], w.scope["sqlerrm"] = variable{}, variable{}
+		w.scope["sqlstate"], w.scope["sqlerrm"] = variable{sample: "NULL::text"}, variable{sample: "NULL::text"}
 		for w.take("when") {
 			body += "WHEN " + w.until("then") + " THEN " + event(rollbackEvent, b.number)
 			w.expect("then")
@@ -263,17 +267,49 @@ func (w *writer) declaration() string {
 	}
 	w.take("constant")
 	kind := w.peek(0)
-	if name == "found" || kind == "cursor" || kind == "scroll" || kind == "no" || kind != "record" && inexact.MatchString(kind) {
+	if name == "found" || kind == "cursor" || kind == "scroll" || kind == "no" || kind == "refcursor" {
 		w.fail("declares %s %s", name, kind)
 	}
-	w.carriesDeclared(w.until(";", ":", "=", "default"))
+	typeAt := w.at
+	w.carriesDeclared(w.until(";", ":", "=", "default", "not"))
+	sample := w.sampleOf(typeAt)
+	w.take("not", "null")
 	text := w.since(from)
 	if w.take(":", "=") || w.take("=") || w.take("default") {
 		text += " := " + w.expression(w.until(";"))
 	}
 	w.expect(";")
-	w.scope[name] = variable{record: kind == "record"}
+	w.scope[name] = variable{record: kind == "record", sample: sample}
 	return text + "; "
+}
+
+// sampleOf returns an expression of the type that has just been declared, from a token on.
+func (w *writer) sampleOf(from int) string {
+	name, kind, copied := strings.Cut(w.since(from), "%")
+	switch dot := strings.LastIndex(name, "."); {
+	case w.err != nil:
+		return ""
+	case w.at == from+1 && w.tokens[from].Text == "record":
+		return recordSample + strconv.Itoa(from)
+	case !copied || strings.EqualFold(strings.TrimSpace(kind), "rowtype"):
+		return "NULL::" + name
+	case w.scope[w.tokens[from].Text].sample != "" && dot < 0:
+		return w.scope[w.tokens[from].Text].sample
+	case dot < 0:
+		return ""
+	default:
+		return "(" + cmp.Or(w.scope[w.tokens[from].Text].sample, "NULL::"+name[:dot]) + ")" + name[dot:]
+	}
+}
+
+const recordSample = "cleave_record_"
+
+// recordAt returns the sample of the variable at a token, if that is a record.
+func (w *writer) recordAt(at int) string {
+	if !w.isRecord(at) {
+		return ""
+	}
+	return w.scope[w.tokens[at].Text].sample
 }
 
 // loopHead returns what comes ahead of a loop's label, and between that and its statements.
@@ -310,11 +346,11 @@ func (w *writer) forHead() string {
 	}
 	text := w.until("loop", "..")
 	if !w.take("..") {
-		record := w.isRecord(first)
+		record := w.recordAt(first)
 		c, rows := w.loopQuery(text, record)
-		if record && w.err == nil {
+		if record != "" && w.err == nil {
 			w.refill(first)
-			w.scope[w.tokens[first].Text] = variable{record: true, loop: &c}
+			w.scope[w.tokens[first].Text] = variable{record: true, loop: &c, sample: record}
 		}
 		return head + rows
 	}
@@ -322,7 +358,7 @@ func (w *writer) forHead() string {
 		head += " BY " + w.expression(w.until("loop"))
 	}
 	if w.err == nil {
-		w.scope[w.tokens[first].Text] = variable{}
+		w.scope[w.tokens[first].Text] = variable{sample: "NULL::int4"}
 	}
 	return head
 }
@@ -472,10 +508,10 @@ func (w *writer) query() string {
 		w.at++
 	}
 	sql, intoAt := w.since(from), w.at
-	var strict, record bool
+	strict, record := false, ""
 	if w.take("into") {
 		strict = w.take("strict")
-		record = w.isRecord(w.at)
+		record = w.recordAt(w.at)
 		w.refill(w.at)
 		for w.name(); w.take(".") || w.take(","); {
 			w.name()

@@ -1,7 +1,7 @@
 package routine
 
 import (
-	"encoding/json"
+	"cmp"
 	"errors"
 	"slices"
 	"strconv"
@@ -13,13 +13,23 @@ import (
 	"cleave/internal/base/shortcut"
 	"cleave/internal/pg/literal"
 	"cleave/internal/pg/sqlstate"
-	"cleave/internal/pg/unsupported"
 	"cleave/internal/pg/wire"
+	"cleave/internal/sql/analyze"
 	"cleave/internal/sql/catalog"
 )
 
+// A Describer asks a store about types.
+type Describer interface {
+	// Describe returns a query's columns.
+	Describe(sql string) ([]pgproto3.FieldDescription, error)
+	// TypeName returns a column's type as SQL, with its schema unless it is built in.
+	TypeName(oid uint32, modifier int32) (string, error)
+}
+
 // Session is the client's, in the middle of one of its statements.
 type Session interface {
+	Describer
+
 	// Call runs a statement as if the client had sent it.
 	Call(wire.Query) (Answer, error)
 	// Counted is Call for a write that calls cleave.note_row. It returns how often that has, even with an error.
@@ -28,16 +38,16 @@ type Session interface {
 	Waits() bool
 	// Land runs all such calls.
 	Land() error
-	// Evaluate runs queries that use no table in any store of the transaction. It returns their notices, even with an error.
-	Evaluate(...wire.Query) ([]*pgconn.Notice, error)
-	// Describe returns a query's columns.
-	Describe(sql string) ([]pgproto3.FieldDescription, error)
+	// Evaluate runs queries that use no table in any store of the transaction. It returns how many have succeeded.
+	Evaluate(*Heard, ...wire.Query) (int, error)
+	// Analyzer returns that of the latest catalog, which is as late as any that a call has run under.
+	Analyzer() *analyze.Cache
 	// Tell sends the client a notice.
 	Tell(*pgconn.Notice) error
 	// Catch returns a call's error if the transaction can go on after it, from a savepoint, and otherwise nil.
 	Catch(error) *pgconn.PgError
-	// TypeName returns a result's type as SQL.
-	TypeName(oid uint32, modifier int32) (string, error)
+	// InReachOfHandler says whether the transaction has a savepoint.
+	InReachOfHandler() bool
 	// Standing returns its present role and search_path.
 	Standing() (role string, path []string)
 	// Takes says whether the session has a shortcut.
@@ -65,20 +75,23 @@ type run struct {
 	session     Session
 	transitions map[string][]byte // see oldRows
 
-	values  [][]byte // its inputs, and then its calls' answers
-	bytes   int
-	counts  []string
-	results map[*call][]column
-	heard   int             // events other than calls that have been acted on
-	warned  bool            // of its error
-	caught  *pgconn.PgError // the last error that it has been given
-	set     [][][]byte      // the rows that it has returned
-	open    []*block        // those that have a savepoint
+	values      [][]byte // its inputs, and then its calls' answers, each a column at a time
+	bytes       int
+	counts      []string
+	results     map[*call][]column
+	proofs      []string          // code that reads its new values ahead of the function's own
+	clock       []string          // likewise for every run, since each may be in another store
+	warned      bool              // of its error, and so it has nothing more to tell
+	caught      []*pgconn.PgError // the errors that it has been given
+	tried       []bool            // of each call, as it was when a trial failed, which that must do in every run
+	failedTrial bool
+	set         [][][]byte // the rows that it has returned
+	open        []*block   // those that have a savepoint
 }
 
 // finish runs a copy until it returns, and gives its outputs. Checks go ahead of its first run.
 func (r *run) finish(checks ...wire.Query) ([][]byte, error) {
-	r.results = map[*call][]column{}
+	r.results, r.tried = map[*call][]column{}, make([]bool, len(r.calls))
 	outputs, err := r.repeat(checks)
 	if err == nil {
 		return outputs, r.leave(nil)
@@ -110,103 +123,88 @@ func located(err error, context func(string) string) error {
 }
 
 func (r *run) repeat(checks []wire.Query) ([][]byte, error) {
+	if err := r.proveInputs(); err != nil {
+		return nil, err
+	}
 	for range maxRuns {
-		if r.assignsTimes && slices.ContainsFunc(r.values, timeWord.Match) {
-			return nil, unsupported.StoredCode.Errorf("function %s uses several stores, and may assign 'now' or its like to a variable", r.function.Name)
+		known, warned := len(r.counts), r.warned
+		heard, failure, err := r.once(checks)
+		if checks = nil; err != nil {
+			return nil, err
 		}
-		known, guesses, warns := len(r.counts), 0, r.warns()
-		if r.session.Takes(shortcut.GuessedCounts) {
-			guesses = max(minGuesses, known)
+		if warned {
+			heard.notices = nil
 		}
-		notices, failure := r.session.Evaluate(append(checks,
-			wire.Query{SQL: giveSQL, Params: [][]byte{literal.NullableArray(r.values), []byte(literal.Array(r.counts))}},
-			wire.Query{SQL: r.script(r.results, known, guesses, warns), Once: true})...)
-		outputs, returned, err := r.follow(notices)
-		switch checks = nil; {
+		outputs, returned, err := r.follow(r.settled(heard, failure != nil))
+		switch {
 		case err != nil || returned:
 			return outputs, err
-		case failure != nil:
+		case failure != nil && !heard.full():
 			return nil, r.own(failure)
-		case len(r.counts) == known && warns == r.warns():
-			return nil, unsupported.StoredCode.Errorf("function %s has taken another way when it ran again", r.function.Name)
+		case len(r.counts) > known || r.warned != warned:
+		case heard.full():
+			return nil, r.errTooLarge()
+		default:
+			return nil, r.errStrayed()
 		}
 	}
 	return nil, sqlstate.Errorf(sqlstate.TooLarge, "function %s uses several stores, and has needed the results of more than %d statements", r.function.Name, maxRuns)
 }
 
+// once runs the copy. The failure is the function's own.
+func (r *run) once(checks []wire.Query) (_ *Heard, failure, _ error) {
+	if err := r.requireSameTypes(); err != nil {
+		return nil, nil, err
+	}
+	for i := 0; !r.failedTrial && i < len(r.calls); i++ {
+		r.tried[i] = r.calls[i].tried.Load()
+	}
+	heard, guesses := &Heard{landmarks: 1 + min(len(r.counts), 1)}, 0
+	if r.session.Takes(shortcut.GuessedCounts) {
+		guesses = max(minGuesses, len(r.counts))
+	}
+	evaluate := func(warns bool) (int, error) {
+		return r.session.Evaluate(heard, append(checks,
+			wire.Query{SQL: giveSQL, Params: [][]byte{literal.NullableArray(r.values), []byte(literal.Array(r.counts))}},
+			wire.Query{SQL: r.script(guesses, warns), Once: true})...)
+	}
+	succeeded, failure := evaluate(r.warns())
+	if failure == nil && heard.passed < heard.landmarks { // it has warned of an error
+		succeeded, failure = evaluate(false)
+	}
+	switch r.proofs = nil; {
+	case succeeded < len(checks):
+		return nil, nil, r.own(failure)
+	case heard.passed < heard.landmarks:
+		return nil, nil, cmp.Or(r.blame(failure), r.errStrayed())
+	}
+	return heard, failure, nil
+}
+
+// blame takes the error of SQL that only the translation has, which no handler may catch. It leaves a fault's or an interruption's as it is.
+func (c *Copy) blame(err error) error {
+	if e, ok := errors.AsType[*pgconn.PgError](err); ok && e.Routine != "" && !slices.Contains([]string{"08", "40", "53", "57", "58", "CL"}, e.Code[:2]) {
+		return c.refusal("%s", e.Message)
+	}
+	return err
+}
+
 // warns says whether a copy must tell of its error before it raises that. The error fails its store, which the calls that have waited
 // may still need, or the events ahead of it: a handler's for their savepoints, and a set's for its columns.
 func (r *run) warns() bool {
-	return r.session.Waits() || !r.warned && (r.function.ReturnsSet || slices.ContainsFunc(r.blocks, func(b *block) bool { return b.protected }))
+	return !r.warned && (r.session.Waits() || r.function.ReturnsSet || slices.ContainsFunc(r.blocks, func(b *block) bool { return b.protected }))
 }
 
-// own returns the function's error for its copy's.
+// own returns the function's error for its copy's. That may be a call's, which the copy has raised with all its fields.
 func (r *run) own(err error) error {
-	if e, ok := errors.AsType[*pgconn.PgError](err); ok && r.caught != nil && e.Code == r.caught.Code && e.Message == r.caught.Message {
-		return r.caught
+	if e, ok := errors.AsType[*pgconn.PgError](err); ok {
+		for _, caught := range slices.Backward(r.caught) {
+			if slices.Equal(fieldsOf(caught), fieldsOf(e)) {
+				return caught
+			}
+		}
 	}
 	return located(err, func(string) string { return "" })
-}
-
-// follow acts on a run's new events, as far as its guesses have been right.
-func (r *run) follow(notices []*pgconn.Notice) (outputs [][]byte, returned bool, err error) {
-	heard := 0
-	for _, n := range notices {
-		kind, number, values := r.eventOf(n)
-		if kind != callEvent {
-			if heard++; heard <= r.heard {
-				continue
-			}
-			r.heard++
-		}
-		right := true
-		switch kind {
-		case returnEvent:
-			return values, true, nil
-		case callEvent:
-			right, err = r.answer(r.calls[number], values)
-		case failEvent:
-			r.warned, err = true, r.session.Land()
-		case recordEvent:
-			err = r.checkModifiers()
-		case nextEvent:
-			err = r.next(values)
-		case savepointEvent:
-			err = r.enter(r.blocks[number])
-		case rollbackEvent:
-			err = r.undo(r.blocks[number])
-		default:
-			n.Where = r.frame()
-			err = r.session.Tell(n)
-		}
-		if err != nil || !right {
-			return nil, false, err
-		}
-	}
-	return nil, false, nil
-}
-
-// eventOf returns no kind for a notice of the function's own. One that imitates an event can ask for nothing that the function could not do.
-func (r *run) eventOf(n *pgconn.Notice) (kind string, number int, values [][]byte) {
-	var fields []*string
-	if n.Code != eventCode || json.Unmarshal([]byte(n.Message), &fields) != nil || len(fields) < 2 || fields[0] == nil || fields[1] == nil {
-		return "", 0, nil
-	}
-	number, err := strconv.Atoi(*fields[1])
-	if limit := map[bool]int{true: len(r.calls), false: max(len(r.blocks), 1)}[*fields[0] == callEvent]; err != nil || number < 0 || number >= limit {
-		return "", 0, nil
-	}
-	for _, field := range fields[2:] {
-		values = append(values, bytesOf(field))
-	}
-	return *fields[0], number, values
-}
-
-func bytesOf(text *string) []byte {
-	if text == nil {
-		return nil
-	}
-	return append([]byte{}, *text...)
 }
 
 // answer runs a call, and says whether the copy has guessed its outcome.
@@ -252,8 +250,11 @@ func (r *run) valuesOf(c *call, arguments [][]byte) (values []value, _ error) {
 			values = append(values, r.straightValue(v))
 			continue
 		}
-		if len(arguments) < 2 || inexact.Match(arguments[0]) {
-			return nil, unsupported.StoredCode.Errorf("function %s uses several stores, and cannot pass a value of the type of %s", r.function.Name, v)
+		if len(arguments) < 2 || arguments[0] == nil {
+			return nil, r.refusal("its role may not use the schema of the type of %s, or that has a value which fails a domain's check", v)
+		}
+		if err := unfit(r.catalog, string(arguments[0])); err != nil {
+			return nil, r.refusal("it %v", err)
 		}
 		values, arguments = append(values, value{sqlType: string(arguments[0]), text: arguments[1]}), arguments[2:]
 	}
@@ -280,112 +281,46 @@ func (r *run) bound(sql string, values []value) (q wire.Query) {
 	return q
 }
 
-func (r *run) columnsOf(fields []pgproto3.FieldDescription) ([]column, error) {
-	columns := []column{}
-	for _, field := range fields {
-		name, err := r.session.TypeName(field.DataTypeOID, field.TypeModifier)
-		if err != nil {
-			return nil, err
-		}
-		columns = append(columns, column{name: string(field.Name), sqlType: name, oid: field.DataTypeOID, modifier: field.TypeModifier})
-	}
-	return columns, nil
-}
-
 // keep takes a call's rows.
 func (r *run) keep(c *call, values []value, a Answer) error {
-	columns, err := r.columnsOf(a.Columns)
-	if err == nil && c.described != "" && len(columns) > 0 {
-		err = r.withDomains(replaceParameters(c.described, func(n int) string { return "(NULL::" + values[n-1].sqlType + ")" }), columns)
-	}
+	columns, err := r.resultsOf(r.session, c, a.Columns, func(n int) string { return "NULL::" + values[n-1].sqlType })
 	if err != nil {
-		return err
+		return r.blame(err)
 	}
-	if earlier, ok := r.results[c]; ok && !slices.Equal(earlier, columns) || len(c.fills) > 1 && len(columns) != len(c.fills) ||
-		slices.ContainsFunc(columns, func(c column) bool { return inexact.MatchString(c.sqlType) }) {
-		return unsupported.StoredCode.Errorf("function %s uses several stores, and cannot take results of these types: %s", r.function.Name, c.sql)
+	if earlier, ok := r.results[c]; ok && !slices.Equal(earlier, columns) || len(c.fills) > 1 && len(columns) != len(c.fills) {
+		return r.refusal("it cannot take results of these types: %s", c.sql)
 	}
 	if c.returned {
 		return r.returnRows(columns, a.Rows)
 	}
 	r.results[c] = columns
-	for _, row := range a.Rows {
-		if r.values = append(r.values, row...); err == nil {
-			err = r.hold(row)
+	for i, column := range columns {
+		from := len(r.values)
+		for _, row := range a.Rows {
+			r.values = append(r.values, row[i])
 		}
-	}
-	return err
-}
-
-// hold counts a row that the router keeps.
-func (r *run) hold(row [][]byte) error {
-	for _, value := range row {
-		r.bytes += len(value) + 1
-	}
-	if r.bytes > MaxBytes {
-		return sqlstate.Errorf(sqlstate.TooLarge, "function %s uses several stores, and has read more than %d MiB", r.function.Name, MaxBytes>>20)
-	}
-	return nil
-}
-
-// ofNoRow are the classes of errors that no row of a query causes.
-var ofNoRow = []string{"08", "0A", "25", "3F", "40", "42", "53", "54", "55", "57", "58", "CL", "XX"}
-
-// catch has the copy raise a call's error, if it has a handler that may want that.
-func (r *run) catch(c *call, err error, count string) error {
-	if e, ok := errors.AsType[*pgconn.PgError](err); ok && c.lazy && (!c.returned || c.within.protection() != nil) && !slices.Contains(ofNoRow, e.Code[:2]) {
-		return unsupported.StoredCode.Errorf("function %s uses several stores, and cannot tell how far its loop would have come before this error: %s", r.function.Name, e.Message)
-	}
-	if c.within.protection() == nil || len(r.open) == 0 {
-		return err
-	}
-	e := r.session.Catch(err)
-	if e == nil {
-		return err
-	}
-	r.caught, r.counts = e, append(r.counts, count)
-	for _, field := range []string{e.Code, e.Message, e.Detail, e.Hint, e.ColumnName, e.ConstraintName, e.DataTypeName, e.TableName, e.SchemaName} {
-		r.values = append(r.values, append([]byte{}, field...))
-	}
-	return r.command("ROLLBACK TO")
-}
-
-// Savepoint is the name of each that a block with an EXCEPTION clause has.
-const Savepoint = "cleave block"
-
-// Command returns one on that savepoint.
-func Command(verb string) wire.Query { return wire.Query{SQL: verb + " " + quote(Savepoint)} }
-
-func (r *run) command(verb string) error {
-	_, err := r.session.Call(Command(verb))
-	return err
-}
-
-func (r *run) enter(b *block) error {
-	if err := r.leave(b.within); err != nil {
-		return err
-	}
-	r.open = append(r.open, b)
-	return r.command("SAVEPOINT")
-}
-
-// leave releases the savepoints of the blocks that the function has left, now that it is in this one.
-func (r *run) leave(now *block) error {
-	for len(r.open) > 0 && r.open[len(r.open)-1] != now.protection() {
-		r.open = r.open[:len(r.open)-1]
-		if err := r.command("RELEASE"); err != nil {
+		if err := cmp.Or(r.hold(sizeOfRow(r.values[from:])), r.proveColumn(column, from)); err != nil {
 			return err
 		}
 	}
 	return nil
 }
 
-func (r *run) undo(b *block) error {
-	if err := r.leave(b); err != nil || len(r.open) == 0 {
-		return err
+func sizeOfRow(row [][]byte) (bytes int) {
+	for _, value := range row {
+		bytes += len(value) + 1
 	}
-	if err := r.command("ROLLBACK TO"); err != nil {
-		return err
+	return bytes
+}
+
+// hold counts what the router keeps.
+func (r *run) hold(bytes int) error {
+	if r.bytes += bytes; r.bytes > MaxBytes {
+		return r.errTooLarge()
 	}
-	return r.leave(b.within)
+	return nil
+}
+
+func (r *run) errTooLarge() error {
+	return sqlstate.Errorf(sqlstate.TooLarge, "function %s uses several stores, and has more than %d MiB of results and notices", r.function.Name, MaxBytes>>20)
 }

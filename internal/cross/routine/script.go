@@ -6,26 +6,10 @@ import (
 	"strings"
 )
 
-// A copy runs as a DO block, and tells of these events in notices.
-const (
-	eventCode = "CL051"
-
-	callEvent      = "call"
-	savepointEvent = "savepoint"
-	rollbackEvent  = "rollback"
-	nextEvent      = "next"
-	recordEvent    = "record" // it is about to return a row of another type than its own
-	returnEvent    = "return"
-	failEvent      = "fail" // in place of an error; see warns
-)
+// A copy runs as a DO block. See events.go for what that tells the router.
 
 // guessedCount is what a copy takes a call's count for, so as to go on to the next. The router runs those only while it has been right.
 const guessedCount = 1
-
-func event(kind string, number int, values ...string) string {
-	return fmt.Sprintf(" RAISE INFO USING ERRCODE = '%s', MESSAGE = pg_catalog.to_json(ARRAY[%s]::pg_catalog.text[]); ",
-		eventCode, strings.Join(append([]string{"'" + kind + "'", "'" + strconv.Itoa(number) + "'"}, values...), ", "))
-}
 
 // printed returns a value's text by its type's output function, which a cast need not be.
 func printed(value string) string {
@@ -34,6 +18,7 @@ func printed(value string) string {
 
 // A mark stands in a body for one of these parts.
 const (
+	proofMark  = 'p' // is the copy's own, and no call's
 	trialMark  = 't'
 	answerMark = 'a'
 	rowsMark   = 'r'
@@ -41,7 +26,9 @@ const (
 	valueMark  = 'v'
 )
 
-func mark(c *call, part rune) string { return fmt.Sprintf("\x00%c%d\x00", part, c.number) }
+func mark(c *call, part rune) string { return markOf(c.number, part) }
+
+func markOf(number int, part rune) string { return fmt.Sprintf("\x00%c%d\x00", part, number) }
 
 // The counts of a call that has failed. One that has been stopped at its second row sets FOUND.
 const failedCount, stoppedCount = "-1", "-2"
@@ -66,9 +53,10 @@ EXCEPTION WHEN OTHERS OR assert_failure THEN
 END %[1]s`
 )
 
-// script returns the block for a run that has so many answers, and may guess so many more. Results has the columns of the calls that have run.
-func (c *Copy) script(results map[*call][]column, known, guesses int, warns bool) string {
+// script returns the block for a run that may guess so many answers more than it has.
+func (r *run) script(guesses int, warns bool) string {
 	var body, places strings.Builder
+	c, results, known := r.Copy, r.results, len(r.counts)
 	fail := "RAISE;"
 	if warns {
 		fail = event(failEvent, 0)
@@ -77,9 +65,14 @@ func (c *Copy) script(results map[*call][]column, known, guesses int, warns bool
 		if i%2 == 0 {
 			body.WriteString(piece)
 			continue
+		} else if piece[0] == proofMark {
+			body.WriteString(strings.Join(r.proofs, " ") + strings.Join(r.clock, " ") + landmark)
+			continue
 		}
 		number, _ := strconv.Atoi(piece[1:])
-		body.WriteString(c.calls[number].part(piece[0], results[c.calls[number]]))
+		if piece[0] != trialMark || !r.tried[number] {
+			body.WriteString(c.calls[number].part(piece[0], results[c.calls[number]]))
+		}
 	}
 	for call := range results {
 		fmt.Fprintf(&places, "cleave_at_%d pg_catalog.int4; ", call.number)
@@ -95,8 +88,6 @@ func (c *Copy) script(results map[*call][]column, known, guesses int, warns bool
 func (c *call) part(which byte, columns []column) string {
 	var values []string
 	switch {
-	case which == trialMark && c.tried.Load():
-		return ""
 	case which == trialMark:
 		return c.trial
 	case which == resultMark:
@@ -108,24 +99,31 @@ func (c *call) part(which byte, columns []column) string {
 	case which == valueMark:
 		return fmt.Sprintf("(cleave_values[cleave_at_%d + 1]::%s)", c.number, columns[0].sqlType)
 	}
+	// A query has a flat copy of the array, in which PostgreSQL finds an item by walking from the first. So each column is one slice.
+	var slices, names []string
 	for i, column := range columns {
-		text := fmt.Sprintf("cleave_values[cleave_at_%d + cleave_row * %d + %d]", c.number, len(columns), i+1)
+		text := "cleave_rows.cleave_" + strconv.Itoa(i)
 		value := text + "::" + column.sqlType
 		if column.domain {
 			value = fmt.Sprintf("CASE WHEN %s IS NULL THEN ('{}'::%s[])[1] ELSE %s END", text, column.sqlType, value)
 		}
-		values = append(values, value+" AS "+quote(column.name))
+		values, names = append(values, value+" AS "+quote(column.name)), append(names, "cleave_"+strconv.Itoa(i))
+		slices = append(slices, fmt.Sprintf("pg_catalog.unnest(cleave_values[cleave_at_%d + cleave_count * %d + 1 : cleave_at_%[1]d + cleave_count * %[3]d])", c.number, i, i+1))
 	}
-	return "SELECT " + strings.Join(values, ", ") + " FROM pg_catalog.generate_series(0, cleave_count - 1) cleave_row"
+	if values == nil {
+		return "SELECT FROM pg_catalog.generate_series(1, cleave_count)"
+	}
+	return "SELECT " + strings.Join(values, ", ") + " FROM ROWS FROM (" + strings.Join(slices, ", ") + ") cleave_rows (" + strings.Join(names, ", ") + ")"
 }
 
 func (c *call) takeAnswer(columns []column) (code string) {
+	code = "IF cleave_n = cleave_known THEN " + landmark + " END IF; "
 	if c.within.protection() != nil {
 		var options []string
 		for i, field := range errorFields {
 			options = append(options, fmt.Sprintf("%s = cleave_values[cleave_next - %d]", field, len(errorFields)-1-i))
 		}
-		code = fmt.Sprintf("IF cleave_count < 0 THEN FOUND := FOUND OR cleave_count = %s; cleave_next := cleave_next + %d; RAISE USING %s; END IF; ",
+		code += fmt.Sprintf("IF cleave_count < 0 THEN FOUND := FOUND OR cleave_count = %s; cleave_next := cleave_next + %d; RAISE USING %s; END IF; ",
 			stoppedCount, len(errorFields), strings.Join(options, ", "))
 	}
 	if columns != nil {

@@ -28,7 +28,7 @@ func (w *writer) returnQuery() string {
 func (w *writer) returnNext() string {
 	from := w.at
 	value := w.rest()
-	if w.hasOut || w.err != nil {
+	if w.hasOut || w.err != nil || value == "" {
 		return event(nextEvent, 0, w.outValues()...)
 	}
 	source := -1
@@ -62,14 +62,14 @@ func (r *run) form() (*form, error) {
 	}
 	fields, err := r.session.Describe(sql)
 	if err != nil {
-		return nil, err
+		return nil, r.blame(err)
 	}
 	f := &form{}
-	if f.columns, err = r.columnsOf(fields); err == nil && r.catalog.HasDomains() {
-		err = r.withDomains("WITH cleave_call AS ("+sql+") SELECT", f.columns)
+	if f.columns, err = columnsOf(r.session, fields); err == nil && r.catalog.HasDomains() {
+		err = r.withDomains(r.session, "WITH cleave_call AS ("+sql+") SELECT", f.columns)
 	}
 	if err != nil {
-		return nil, err
+		return nil, r.blame(err)
 	}
 	if len(list) == 1 {
 		f.composite, f.columns = len(f.columns) != 2 || f.columns[0].oid != f.columns[1].oid, f.columns[1:]
@@ -145,7 +145,7 @@ func (r *run) checkModifiers() error {
 
 func (r *run) addRow(row [][]byte) error {
 	r.set = append(r.set, row)
-	return r.hold(row)
+	return r.hold(sizeOfRow(row))
 }
 
 // joinFields returns a row's text.

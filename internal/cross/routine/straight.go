@@ -13,6 +13,7 @@ import (
 )
 
 // Most triggers that span stores only insert what they are given. Their copies would decide nothing, and need not run.
+// One has first run for the same role, so its names and rights are known to be good. No handler is in reach, should a value fail all the same.
 
 // isStraight says whether a trigger's function is one block of such inserts, followed by its RETURN.
 func (w *writer) isStraight() bool {
@@ -31,11 +32,6 @@ func (w *writer) isStraight() bool {
 // inputOf returns the place of the input that a variable is, or is a field of.
 func (c *Copy) inputOf(v string) int {
 	return slices.IndexFunc(c.inputs, func(input column) bool { return v == quote(input.name) || strings.HasPrefix(v, quote(input.name)+".") })
-}
-
-// tried says whether PostgreSQL has resolved the names of all its calls.
-func (c *Copy) tried() bool {
-	return !slices.ContainsFunc(c.calls, func(c *call) bool { return !c.tried.Load() })
 }
 
 // maxListed bounds the rows of a transition table that become a list of values, which can be deferred.

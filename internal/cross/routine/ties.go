@@ -93,7 +93,7 @@ func (s *Survey) Statement(st analyze.Statement) (spans bool, _ error) {
 	}
 	ties := TiesOf(s.Cache, st)
 	if ties.Function != nil && s.Apart(ties.Function) {
-		in, err := Invoked(s.Cache, st)
+		in, err := Invoked(s.Cache, st, nil)
 		if err != nil {
 			return true, err
 		}

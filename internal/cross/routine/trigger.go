@@ -1,6 +1,7 @@
 package routine
 
 import (
+	"cmp"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -62,7 +63,7 @@ func judge(c *analyze.Cache, p *analyze.Plan) error {
 		return errors.New("the statement or a BEFORE trigger has dynamic SQL, a temporary table or a change of settings")
 	}
 	late, err := usedByCascades(c, p)
-	if err != nil {
+	if err = cmp.Or(err, Overtaken(c, p, false)); err != nil {
 		return err
 	}
 	for _, t := range p.Handed {
@@ -86,6 +87,34 @@ func judge(c *analyze.Cache, p *analyze.Plan) error {
 		}
 	}
 	return nil
+}
+
+// Overtaken says whether a deferrable trigger of another table could tell that it fires ahead of those that a plan leaves to the router.
+// It stays with its store, and fires before the statement returns unless it is deferred. Retimed says that SET CONSTRAINTS may have run.
+func Overtaken(c *analyze.Cache, p *analyze.Plan, retimed bool) error {
+	tables := slices.Clone(p.Writes)
+	for _, change := range cascadesOf(p.Changes) {
+		tables = append(tables, change.Table)
+	}
+	for i := 0; i < len(tables); i++ { // it grows
+		tables = append(tables, tables[i].Children...)
+		for _, early := range tables[i].Triggers {
+			if !early.Deferrable || early.Deferred && !retimed {
+				continue
+			}
+			does := c.Routine(early.Function, p.Path)
+			for _, t := range p.Handed {
+				if other := c.Routine(t.Function, p.Path); !t.Before && (does.Opaque || changesFor(does, other) || changesFor(other, does)) {
+					return fmt.Errorf("deferrable trigger %s on %s would fire ahead of trigger %s, and one changes what the other uses", early.Name, tables[i], t.Name)
+				}
+			}
+		}
+	}
+	return nil
+}
+
+func changesFor(a, b *analyze.Plan) bool {
+	return slices.ContainsFunc(slices.Concat(a.Writes, a.Sequences), func(table *catalog.Relation) bool { return slices.Contains(tablesOf(b), table) })
 }
 
 // usedByCascades returns the tables that PostgreSQL would use between a statement's triggers, and that are now used ahead of them all.
@@ -246,14 +275,23 @@ func (r *run) fire(n Event) ([][]byte, error) {
 	for _, input := range r.inputs {
 		r.values = append(r.values, given[input.name])
 	}
-	if r.straight && r.tried() && r.session.Takes(shortcut.StraightTriggers) {
+	role, _ := r.session.Standing()
+	if _, ran := r.ranAs.Load(role); ran && r.session.Takes(shortcut.StraightTriggers) && !r.session.InReachOfHandler() {
 		return nil, r.runStraight()
 	}
-	return r.finish()
+	outputs, err := r.finish()
+	if err == nil && r.straight {
+		r.ranAs.Store(role, nil)
+	}
+	return outputs, err
 }
 
 // isStandIns says whether a stand-in has raised a notice, with no function between it and the statement. Only cleave creates functions in
 // its schema, and any other name that reads like one has to be quoted.
 func isStandIns(n *pgconn.Notice) bool {
-	return (strings.Contains(n.Where, " cleave.note_trigger()") || strings.Contains(n.Where, " cleave.end_row()")) && !strings.ContainsAny(n.Where, "\"\n")
+	where := unquoted.Replace(n.Where)
+	return (strings.Contains(where, " cleave.note_trigger()") || strings.Contains(where, " cleave.end_row()")) && !strings.ContainsAny(where, "\"\n")
 }
+
+// unquoted is for a backend that has compiled them under quote_all_identifiers.
+var unquoted = strings.NewReplacer(` "cleave"."note_trigger"()`, " cleave.note_trigger()", ` "cleave"."end_row"()`, " cleave.end_row()")

@@ -1,26 +1,76 @@
 package routine
 
 import (
+	"fmt"
 	"regexp"
+	"slices"
 	"strings"
+
+	pg "github.com/pganalyze/pg_query_go/v6"
 
 	"cleave/internal/sql/analyze"
 	"cleave/internal/sql/catalog"
 )
 
-// Values pass between a copy and its calls as text and a type's name. What that would change is refused here.
+// Values pass between a copy and its calls as text and a type's name. Only the types that come through unchanged may.
 
-// inexact matches the types whose text would not read back as the same value in another statement.
-var inexact = regexp.MustCompile(`(^|[."])(xml|tsquery|seg|record|refcursor|unknown|any(element|array|nonarray|enum|range|multirange|compatible\w*))"?(\[\])?$`)
+// unfit says why a type's values may not, if so. It is given as SQL. The catalog has the list.
+func unfit(c *catalog.Catalog, sqlType string) error {
+	switch quirks := quirksOf(c, sqlType); {
+	case quirks&catalog.Unlisted != 0:
+		return fmt.Errorf("passes a value of type %s, whose text is not known to read back the same", sqlType)
+	case quirks&catalog.Recast != 0:
+		return fmt.Errorf("passes a value of type %s, which has a cast of its own from varchar", sqlType)
+	}
+	return nil
+}
 
-// carries fails if a table's values would change on their way through a variable.
+func (w *writer) passes(sqlType string) {
+	if err := unfit(w.catalog, sqlType); err != nil {
+		w.fail("%v", err)
+	}
+}
+
+// carries fails if a variable would not keep the collation of a table's values.
 func (w *writer) carries(table *catalog.Relation) {
 	for _, c := range table.Columns {
-		if c.Collation != "" || inexact.MatchString(c.Type) || c.Base != nil && (c.Base.Collation != "" || inexact.MatchString(c.Base.Type)) {
-			w.fail("uses %s, whose column %s has a collation, or a type whose text may read back as another value", table, c.Quoted)
+		if c.Collation != "" || c.Base != nil && c.Base.Collation != "" {
+			w.fail("uses %s, whose column %s has a collation", table, c.Quoted)
 		}
 	}
 	w.carriesType(table.Name)
+}
+
+// passesRows is for a trigger's table. Its rows pass whole, but a column that the function never looks at cannot show a change.
+func (w *writer) passesRows(table *catalog.Relation, tokens []analyze.Token) {
+	is := func(i int, text string) bool { return 0 <= i && i < len(tokens) && tokens[i].Text == text }
+	w.wholeRows = w.trigger.Before || w.trigger.Transitions
+	for i, t := range tokens {
+		switch {
+		case !t.Name || t.Text != "old" && t.Text != "new":
+		case is(i+1, ".") && i+2 < len(tokens) && tokens[i+2].Name:
+			w.fields = append(w.fields, tokens[i+2].Text)
+		case !is(i-1, "return") || !is(i+1, ";"):
+			w.wholeRows = true
+		}
+	}
+	if w.carries(table); w.wholeRows || quirksOf(w.catalog, table.Qualified)&catalog.Recast != 0 {
+		w.passes(table.Qualified)
+	}
+	for _, c := range table.Columns {
+		if slices.Contains(w.fields, c.Name) {
+			w.passes(c.Type)
+		}
+	}
+}
+
+// refuseSystemColumns is for a trigger's rows, whose text has none.
+func (w *writer) refuseSystemColumns(tree *pg.Node) {
+	for _, ref := range analyze.Find[*pg.ColumnRef](tree) {
+		if row, name := analyze.SplitName(ref.Fields); w.scope[row].fired && slices.Contains([]string{"ctid", "tableoid", "xmin", "xmax", "cmin", "cmax"}, name) {
+			w.fail("uses the system column %s.%s", row, name)
+		}
+	}
 }
 
 func (w *writer) carriesType(name string) {
@@ -44,11 +94,28 @@ func (w *writer) carriesDeclared(sqlType string) {
 	}
 }
 
-// quirksOf returns those of a type that is given as SQL.
+var modifier = regexp.MustCompile(`\([^"]*\)([^"]*)$`)
+
+// nameOf returns the parts of a type's name, or its items' if it is an array. It is given as SQL.
+func nameOf(sqlType string) []string {
+	if sqlType = strings.TrimSuffix(sqlType, "[]"); strings.Contains(sqlType, "(") {
+		sqlType = modifier.ReplaceAllString(sqlType, "$1")
+	}
+	return catalog.SplitName(sqlType)
+}
+
 func quirksOf(c *catalog.Catalog, sqlType string) catalog.Quirks {
-	parts := catalog.SplitName(strings.TrimSuffix(sqlType, "[]"))
+	parts := nameOf(sqlType)
 	if len(parts) == 0 {
 		return 0
 	}
 	return c.QuirksOf(parts[len(parts)-1])
+}
+
+// schemaOf returns "" for a built-in type.
+func schemaOf(sqlType string) string {
+	if parts := nameOf(sqlType); len(parts) == 2 && parts[0] != "pg_catalog" {
+		return parts[0]
+	}
+	return ""
 }

@@ -68,7 +68,8 @@ func (s *session) rollbackToSavepoint(r *state.Request) (string, error) {
 // put a savepoint of the router's own in between.
 func (s *session) abortSubtransaction() {
 	tx := &s.Tx
-	savepoints := tx.Savepoints()
+	savepoints, nested := tx.Savepoints(), s.droppedBlocks
+	s.droppedBlocks = false
 	if len(savepoints) == 0 || slices.ContainsFunc(tx.Participants(), (*txn.Participant).Lost) {
 		return
 	}
@@ -78,7 +79,7 @@ func (s *session) abortSubtransaction() {
 	}
 	begun := tx.Begun()
 	for _, p := range begun {
-		if (p.Conn().TxStatus != 'E' || len(begun) > 1) && !p.Owes(latest.Query) {
+		if (p.Conn().TxStatus != 'E' || len(begun) > 1 || nested) && !p.Owes(latest.Query) {
 			_ = tx.RollBackTo(p, latest.Command("ROLLBACK TO")) // one that fails this is lost, and the transaction with it
 		}
 	}

@@ -58,6 +58,8 @@ type session struct {
 
 	afloat  []floating // see routine_order.go
 	landing bool       // one of those is running
+
+	droppedBlocks bool // a statement has failed under savepoints of its stored code, which its stores still have
 }
 
 func newSession(r *server, conn net.Conn) *session {

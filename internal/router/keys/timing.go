@@ -77,3 +77,6 @@ func (k *Checker) refuseTiming(h hiddenTiming, tables []*catalog.Relation) error
 	}
 	return nil
 }
+
+// Retimed says whether the transaction may have run SET CONSTRAINTS.
+func (k *Checker) Retimed() bool { return k.retimed || len(k.hidden) > 0 }

@@ -2,8 +2,10 @@ package state
 
 import (
 	"cmp"
+	"context"
 	"fmt"
 	"strings"
+	"time"
 
 	"github.com/jackc/pgx/v5/pgconn"
 
@@ -79,7 +81,12 @@ func (s *Session) ReadyStandIns(p *txn.Participant, plan *analyze.Plan) error {
 		if t.Before {
 			function = "stand_in_for_row_triggers"
 		}
-		if _, err := primary.Pool.Exec(s.Tx.Context(), `SELECT cleave.`+function+`($1::text::regclass)`, t.Table.Qualified); err != nil {
+		ready := func(ctx context.Context) error {
+			_, err := primary.Pool.Exec(ctx, `SELECT cleave.`+function+`($1::text::regclass)`, t.Table.Qualified)
+			return err
+		}
+		if err := ready(s.Tx.Context()); err != nil {
+			s.readyLater(key, ready, err)
 			e := sqlstate.Errorf(sqlstate.Retry, "the triggers of %s could not be readied to use several stores", t.Table)
 			e.Detail = fmt.Sprint(err)
 			return e
@@ -87,6 +94,23 @@ func (s *Session) ReadyStandIns(p *txn.Participant, plan *analyze.Plan) error {
 		s.bodies.Store(key, wanted)
 	}
 	return nil
+}
+
+// readyLater goes on trying for a table's lock, which may be the very transaction's that has needed its stand-ins. Its next try then has them.
+func (s *Session) readyLater(key standInsOf, ready func(context.Context) error, err error) {
+	type pending standInsOf
+	shared := s.Shared
+	if _, begun := shared.bodies.LoadOrStore(pending(key), true); begun {
+		return
+	}
+	go func() {
+		defer shared.bodies.Delete(pending(key))
+		ctx, cancel := context.WithTimeout(shared.Life, time.Minute)
+		defer cancel()
+		for sqlstate.Of(err) == sqlstate.LockNotAvailable {
+			err = ready(ctx)
+		}
+	}()
 }
 
 // NoteTrigger takes a stand-in's notice. One that no statement expects would be a trigger that has not fired.

@@ -2,6 +2,7 @@ package analyze
 
 import (
 	"slices"
+	"strings"
 
 	"cleave/internal/sql/catalog"
 )
@@ -61,7 +62,7 @@ func Tokens(text string) (all []Token) {
 	for t := next(text, 0); t.kind != endToken; t = next(text, t.end) {
 		token := Token{Start: t.start, End: t.end, Text: text[t.start:t.end], Word: t.kind == wordToken}
 		if token.Name = token.Word || t.kind == otherToken && text[t.start] == '"'; token.Name {
-			token.Text = catalog.SplitName(token.Text)[0]
+			token.Text = strings.Join(catalog.SplitName(token.Text), "") // "" has no part
 		}
 		all = append(all, token)
 	}

@@ -105,6 +105,7 @@ type dump struct {
 	Domains     map[string]Clock  // those whose default may read the time
 	Checked     map[string]Clock  // see CheckClock
 	Quirks      map[string]Quirks
+	TypeStamp   int64 // of enums' labels, and of the fields of composite types that are no table's
 	Operators   []struct {
 		Name     string
 		Function uint32

@@ -1,5 +1,4 @@
 #!/usr/bin/python3
-# Expected to fail.
 """Orders have moved for good, and their AFTER trigger writes the first store. Other groups, which have nothing to do with them, are then moved to
 the orders' store. For up to 3 s of each move, every insert of an order gets 0A000, "store s1 does not own this table". No fault is needed.
 CONTROL=1 moves those groups to a third store.

@@ -1,5 +1,4 @@
 #!/usr/bin/python3
-# Expected to fail.
 """An order's lines have an AFTER DELETE trigger that gives the item back to the stock, in another store. An order is being deleted through a router of
 format 11, and has cascaded to its lines, when the stores are upgraded. The delete commits, and its trigger never fires: the item is not given back, with no error.
 A row lock keeps the delete under way, and no fault is needed. CONTROL=1 ends the delete before the upgrade.

@@ -1,5 +1,4 @@
 #!/usr/bin/python3
-# Expected to fail.
 """An order's lines have two triggers that use the stock in another store: BEFORE INSERT takes the price, and AFTER DELETE gives the item back.
 An order is being deleted, and has cascaded to its lines, when their table gets its first insert since the flip. The delete commits, and its trigger
 never fires: the item is not given back, with no error. A row lock keeps the delete under way, and no fault is needed. CONTROL=1 leaves the insert out.

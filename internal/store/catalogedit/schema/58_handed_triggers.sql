@@ -6,25 +6,46 @@
 --
 -- Once a router has asked, a table's BEFORE triggers for each row have the same under cleave.heading. See 58_headed_triggers.sql.
 
--- Returns a trigger's stored condition without cleave's part.
+-- Returns a trigger's stored condition without cleave's part. One that has none has true there, and WHEN (true) has that twice.
 CREATE FUNCTION cleave.own_condition(tree text) RETURNS text LANGUAGE sql IMMUTABLE STRICT
 RETURN CASE WHEN tree ~ '^\{COALESCE[^}]* 99 108 101 97 118 101 46 104 (97 110|101 97) 100 105 110 103 \]\}' -- the setting's name
-    THEN substring(tree FROM '^(?:[^}]*\}){7} (.*)\) :location -?\d+\}$') ELSE tree END;
+    THEN regexp_replace(substring(tree FROM '^(?:[^}]*\}){7} (.*)\) :location -?\d+\}$'), '^(\{CONST [^}]*\}) \1$', '\1') ELSE tree END;
 
--- Values pass between the stores as text, which must read back the same. A name that could be a variable's is taken for that.
+-- Values pass between the stores as text, which must read back the same. A name that could be a variable's is taken for that, and a query
+-- is asked for one row. Routers know the same, as routine.Unsuited, but not a store's own defaults.
 CREATE FUNCTION cleave.require_exact_text() RETURNS boolean LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
 BEGIN
-    IF current_setting('extra_float_digits')::int < 1 OR current_setting('array_nulls') <> 'on' OR current_setting('plpgsql.variable_conflict') <> 'error' THEN
-        RAISE feature_not_supported USING MESSAGE = 'code that uses several stores needs extra_float_digits above 0, array_nulls, and plpgsql.variable_conflict = error'; -- unsupported.StoredCode
+    IF current_setting('extra_float_digits')::int < 1 OR current_setting('array_nulls') <> 'on' OR current_setting('plpgsql.variable_conflict') <> 'error'
+        OR current_setting('plpgsql.extra_errors') ~* 'all|too_many_rows'
+    THEN
+        RAISE feature_not_supported USING MESSAGE = 'code that uses several stores needs extra_float_digits above 0, array_nulls, ' -- unsupported.StoredCode
+            'plpgsql.variable_conflict = error, and no too_many_rows in plpgsql.extra_errors';
     END IF;
     RETURN true;
+END $$;
+
+-- Returns a type's name, if the present role can have a value of it back from that name and the value's text. Otherwise it returns null.
+-- The role may lack USAGE on its schema, and a variable can hold what a domain's check would not pass. It has its caller's search_path, as those checks do.
+CREATE FUNCTION cleave.readable_type(type regtype, printed text) RETURNS text LANGUAGE plpgsql AS $$
+DECLARE
+    name pg_catalog.text := pg_catalog.format_type(type, -1);
+BEGIN
+    IF type OPERATOR(pg_catalog.<) 10000::pg_catalog.oid AND pg_catalog.strpos(name, 'reg') OPERATOR(pg_catalog.=) 0 THEN
+        RETURN name;
+    END IF;
+    BEGIN
+        EXECUTE pg_catalog.format(CASE WHEN printed IS NULL THEN 'SELECT %L::%s[]' ELSE 'SELECT %L::%s' END, printed, name);
+        RETURN name;
+    EXCEPTION WHEN OTHERS THEN
+        RETURN NULL;
+    END;
 END $$;
 
 -- Any role can change a setting, so its value is signed, and good for one transaction.
 CREATE FUNCTION cleave.hand_triggers(given text) RETURNS void LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
 BEGIN
     PERFORM cleave.require_token(given), cleave.require_exact_text();
-    EXECUTE 'SELECT FROM cleave.mould'; -- brings the triggers of a table that the transaction has locked up to date
+    PERFORM pg_relation_is_updatable(0::oid::regclass, false); -- takes a new lock, which brings the triggers of a table that is locked already up to date
     given := set_config('cleave.handing', cleave.time_signature('handing ' || pg_backend_pid()), true);
 END $$;
 
@@ -38,7 +59,7 @@ END $$;
 CREATE FUNCTION cleave.skip_triggers(given text) RETURNS void LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
 BEGIN
     PERFORM cleave.require_token(given);
-    EXECUTE 'SELECT FROM cleave.mould';
+    PERFORM pg_relation_is_updatable(0::oid::regclass, false);
     given := set_config('cleave.handing', cleave.time_signature('skipping ' || pg_backend_pid()), true);
 END $$;
 
@@ -102,42 +123,53 @@ CREATE FUNCTION cleave.handed_triggers(rel oid) RETURNS TABLE (trigger oid, stan
         AND pronamespace <> 'cleave'::regnamespace
 $$;
 
--- Leaves a table's triggers as the application made them. The caller must have shut out its writers.
-CREATE FUNCTION cleave.keep_triggers(rel oid) RETURNS void LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
+-- Gives a table's triggers their own conditions back.
+CREATE FUNCTION cleave.restore_conditions(rel oid) RETURNS void LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
 BEGIN
-    PERFORM cleave.remove_triggers(ARRAY(SELECT oid FROM pg_trigger WHERE tgrelid = rel AND tgfoid = 'cleave.note_trigger'::regproc));
     IF EXISTS (SELECT FROM pg_trigger WHERE tgrelid = rel AND tgqual::text <> cleave.own_condition(tgqual::text)) THEN
-        UPDATE pg_trigger SET tgqual = CASE WHEN cleave.own_condition(tgqual::text) !~ '^\{CONST [^[]*\[ 1 ' THEN cleave_own_condition(cleave.own_condition(tgqual::text)) END
+        UPDATE pg_trigger SET tgqual = CASE WHEN tgqual::text !~ '^(?:[^}]*\}){7} \{CONST [^[]*\[ 1 [^}]*\}\)' THEN cleave_own_condition(cleave.own_condition(tgqual::text)) END
         WHERE tgrelid = rel AND tgqual::text <> cleave.own_condition(tgqual::text);
         UPDATE pg_class SET relhastriggers = true WHERE oid = rel;
     END IF;
 END $$;
 
+-- Leaves a table's triggers as the application made them. The caller must have shut out its writers.
+CREATE FUNCTION cleave.keep_triggers(rel oid) RETURNS void LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
+BEGIN
+    PERFORM cleave.remove_triggers(ARRAY(SELECT oid FROM pg_trigger WHERE tgrelid = rel AND tgfoid = 'cleave.note_trigger'::regproc));
+    PERFORM cleave.restore_conditions(rel);
+END $$;
+
 -- The catalog's users go on seeing the application's own conditions.
 CREATE FUNCTION cleave.hide_conditions() RETURNS void LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
 BEGIN
-    IF cleave.claim_built_in('pg_get_triggerdef(oid)') OR NOT EXISTS (SELECT FROM pg_proc WHERE proname = 'cleave_trigger' AND prosrc ~ 'an\|ea') THEN
+    IF cleave.claim_built_in('pg_get_triggerdef(oid)') OR NOT EXISTS (SELECT FROM pg_proc WHERE proname = 'cleave_trigger' AND prosrc ~ 'true, true') THEN
         PERFORM cleave.add_helpers($ddl$
             CREATE OR REPLACE FUNCTION pg_catalog.cleave_own_condition(text) RETURNS pg_node_tree LANGUAGE internal STRICT AS 'byteasend';
             CREATE OR REPLACE FUNCTION pg_catalog.cleave_trigger(definition text) RETURNS text LANGUAGE plpgsql IMMUTABLE STRICT PARALLEL SAFE
             SET search_path = pg_catalog, pg_temp AS $body$
             DECLARE
-                part text := $re$ WHEN \(COALESCE\(NULLIF\(\(?"?current_setting"?\('cleave\.h(?:an|ea)ding'::"?text"?, true\) = ''::"?text"?\)?, true\), $re$;
+                part text := $re$ WHEN \(COALESCE\(NULLIF\(\(?"?current_setting"?\('cleave\.h(?:an|ea)ding'::"?text"?, true\) = ''::"?text"?\)?, true\), ?$re$;
             BEGIN
-                RETURN regexp_replace(regexp_replace(definition, part || 'true\)\)', ''), part || '(.*)\)\) EXECUTE FUNCTION ', ' WHEN (\1) EXECUTE FUNCTION ');
+                definition := regexp_replace(regexp_replace(definition, part || 'true\)\)', ''), part || 'true, true\)\)', ' WHEN (true)');
+                RETURN regexp_replace(definition, part || '(.*)\)\) EXECUTE FUNCTION ', ' WHEN (\1) EXECUTE FUNCTION ');
             END $body$ $ddl$);
         PERFORM cleave.give_body('pg_get_triggerdef(oid)', 'SELECT pg_catalog.cleave_trigger(pg_catalog.pg_get_triggerdef($1))'),
             cleave.give_body('pg_get_triggerdef(oid, boolean)', 'SELECT pg_catalog.cleave_trigger(pg_catalog.pg_get_triggerdef($1, $2))'), cleave.replan();
     END IF;
 END $$;
 
--- Gives a table's triggers their stand-ins, unless they have them. That holds no writer.
+-- Gives a table's triggers their stand-ins, unless they have them. That holds no writer, so each that exists keeps its OID: PostgreSQL would
+-- skip one that a cascade has queued, and that has gone. The replica role keeps the application's event triggers out of it.
 CREATE FUNCTION cleave.stand_in_for_triggers(rel regclass) RETURNS void LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp SET lock_timeout = '2s' AS $$
 DECLARE
     t     pg_trigger;
-    added oid;
+    fresh oid;
+    kept  oid[] := '{}';
+    made  oid;
     blank text;
     own   text;
+    role  text := current_setting('session_replication_role');
 BEGIN
     FOR locked IN 0 .. 1 LOOP
         IF ARRAY(SELECT concat(stand_in, enabled) FROM cleave.handed_triggers(rel) ORDER BY stand_in)
@@ -147,23 +179,31 @@ BEGIN
         END IF;
         PERFORM cleave.keep_steps_out(), cleave.lock_definition(rel);
     END LOOP;
-    PERFORM cleave.hide_conditions(), cleave.keep_triggers(rel);
+    PERFORM set_config('session_replication_role', 'replica', true), cleave.hide_conditions(), cleave.restore_conditions(rel);
     FOR t IN SELECT g.* FROM cleave.handed_triggers(rel) JOIN pg_trigger g ON g.oid = trigger LOOP
-        added := (cleave.add_triggers(rel, format($ddl$CREATE TRIGGER cleave_after AFTER INSERT ON cleave.mould
+        fresh := (cleave.add_triggers(rel, format($ddl$CREATE TRIGGER cleave_after AFTER INSERT ON cleave.mould
             WHEN (COALESCE(NULLIF(current_setting(%L, true) = '', true), true)) EXECUTE FUNCTION cleave.note_trigger()$ddl$,
             CASE WHEN t.tgtype & 2 = 0 THEN 'cleave.handing' ELSE 'cleave.heading' END)))[1];
-        blank := (SELECT tgqual::text FROM pg_trigger WHERE oid = added);
-        own := coalesce(t.tgqual::text, cleave.own_condition(blank));
+        blank := (SELECT tgqual::text FROM pg_trigger WHERE oid = fresh);
+        made := (SELECT s.oid FROM pg_depend JOIN pg_trigger s ON s.oid = objid AND s.tgfoid = 'cleave.note_trigger'::regproc
+            WHERE (refclassid, refobjid, classid) = ('pg_trigger'::regclass, t.oid, 'pg_trigger'::regclass));
+        IF made IS NULL THEN
+            made := fresh;
+            INSERT INTO pg_depend (classid, objid, objsubid, refclassid, refobjid, refobjsubid, deptype)
+            VALUES ('pg_trigger'::regclass, made, 0, 'pg_trigger'::regclass, t.oid, 0, 'a');
+        END IF;
+        kept := kept || made;
+        own := coalesce(regexp_replace(t.tgqual::text, '^\{CONST [^[]*\[ 1 .*', '\& \&'), cleave.own_condition(blank));
         UPDATE pg_trigger SET tgqual = cleave_own_condition(concat(substring(blank FROM '^(?:[^}]*\}){7} '), own, ') :location -1}')) WHERE oid = t.oid;
         UPDATE pg_trigger SET tgname = (SELECT stand_in FROM cleave.handed_triggers(rel) WHERE trigger = t.oid), tgisinternal = true,
             tgtype = t.tgtype, tgattr = t.tgattr, tgenabled = t.tgenabled,
             tgnargs = t.tgnargs + 1, tgargs = t.tgargs || convert_to(t.tgname, getdatabaseencoding()) || '\x00'::bytea,
             tgoldtable = CASE WHEN t.tgoldtable IS NOT NULL THEN 'cleave_old' END, tgnewtable = CASE WHEN t.tgnewtable IS NOT NULL THEN 'cleave_new' END,
             tgqual = cleave_own_condition(format('{BOOLEXPR :boolop and :args ({BOOLEXPR :boolop not :args (%s) :location -1} %s) :location -1}', blank, own))
-        WHERE oid = added;
-        INSERT INTO pg_depend (classid, objid, objsubid, refclassid, refobjid, refobjsubid, deptype)
-        VALUES ('pg_trigger'::regclass, added, 0, 'pg_trigger'::regclass, t.oid, 0, 'a');
+        WHERE oid = made;
     END LOOP;
+    PERFORM cleave.remove_triggers(ARRAY(SELECT oid FROM pg_trigger WHERE tgrelid = rel AND tgfoid = 'cleave.note_trigger'::regproc AND oid <> ALL (kept)));
+    PERFORM set_config('session_replication_role', role, true);
     UPDATE pg_class SET relhastriggers = true WHERE oid = rel;
 END $$;
 
@@ -174,4 +214,4 @@ BEGIN
     WHERE EXISTS (SELECT FROM pg_trigger WHERE tgrelid = rel AND tgfoid = 'cleave.note_trigger'::regproc OFFSET 0);
 END $$;
 
-REVOKE ALL ON FUNCTION cleave.handed_triggers, cleave.keep_triggers, cleave.hide_conditions, cleave.stand_in_for_triggers, cleave.follow_triggers FROM PUBLIC;
+REVOKE ALL ON FUNCTION cleave.handed_triggers, cleave.restore_conditions, cleave.keep_triggers, cleave.hide_conditions, cleave.stand_in_for_triggers, cleave.follow_triggers FROM PUBLIC;

@@ -55,7 +55,7 @@ BEGIN
     RETURN NEW;
 END $$;
 
--- Is cleave.stand_in_for_triggers for those too.
+-- Is cleave.stand_in_for_triggers for those too. It has a transaction to itself.
 CREATE FUNCTION cleave.stand_in_for_row_triggers(rel regclass) RETURNS void LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp SET lock_timeout = '2s' AS $$
 DECLARE
     added oid;
@@ -63,6 +63,7 @@ BEGIN
     FOR locked IN 0 .. 1 LOOP
         EXIT WHEN EXISTS (SELECT FROM pg_trigger WHERE (tgrelid, tgname, tgenabled) = (rel, 'cleave_before_end', 'A'));
         IF locked = 1 THEN
+            PERFORM set_config('session_replication_role', 'replica', true);
             added := (cleave.add_triggers(rel, $ddl$CREATE TRIGGER cleave_before_end AFTER INSERT ON cleave.mould
                 WHEN (current_setting('cleave.heading', true) <> '') EXECUTE FUNCTION cleave.end_row()$ddl$))[1];
             UPDATE pg_trigger SET tgisinternal = true, tgenabled = 'A', tgtype = 31 WHERE oid = added; -- before each row of any write

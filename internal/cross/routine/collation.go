@@ -1,0 +1,58 @@
+package routine
+
+import (
+	"regexp"
+	"slices"
+
+	pg "github.com/pganalyze/pg_query_go/v6"
+	"google.golang.org/protobuf/proto"
+
+	"cleave/internal/sql/analyze"
+)
+
+// An argument of type name, such as current_user, gives all of a function's variables collation C. A copy's have the default one.
+// So such a call is served only if the function uses its variables in ways that no collation can change.
+
+var (
+	plainOperators = []string{"=", "<>", "||", "+", "-", "*", "/", "%", "->", "->>", "#>", "#>>", "@>", "?"}
+	plainFunctions = regexp.MustCompile(`^(concat(_ws)?|format|length|left|right|count|sum|pg_notify|row_to_json|to_jsonb?|jsonb?_build_(object|array))$`)
+	uncollatable   = regexp.MustCompile(`(?i)^NULL::("pg_catalog"\.)?"?((big|small)?int(eger|\d)?|numeric|bool(ean)?|uuid|date|timestamp(tz)?|interval|jsonb?)\b`)
+)
+
+func (w *writer) mayCollate(tree *pg.Node) (may bool) {
+	isText := func(ref *pg.ColumnRef) bool {
+		name := ref.Fields[0].GetString_().GetSval()
+		v, known := w.scope[name]
+		return (known || name == w.function.Name) && !uncollatable.MatchString(v.sample)
+	}
+	analyze.Walk(tree, func(m proto.Message) bool {
+		plain := true
+		switch n := m.(type) {
+		case *pg.A_Expr:
+			_, name := analyze.SplitName(n.Name)
+			plain = slices.Contains(plainOperators, name) || n.Rexpr.GetAConst().GetIval() != nil
+		case *pg.FuncCall:
+			_, name := analyze.SplitName(n.Funcname)
+			plain = plainFunctions.MatchString(name)
+		case *pg.SubLink:
+			plain = n.OperName == nil
+		case *pg.SortBy, *pg.MinMaxExpr, *pg.RangeSubselect, *pg.CommonTableExpr:
+			plain = false
+		case *pg.SelectStmt:
+			plain = n.SortClause == nil
+		}
+		may = may || !plain && slices.ContainsFunc(analyze.Find[*pg.ColumnRef](m), isText)
+		return !may
+	})
+	return may
+}
+
+// collationOf returns an expression that says whether some arguments have another collation than the default one. It evaluates none.
+func collationOf(arguments []*pg.Node) *pg.Node {
+	asked, _ := analyze.ParseExpression(`pg_catalog.pg_collation_for(CASE WHEN false THEN pg_catalog.concat('') END) IS DISTINCT FROM '"default"'`)
+	concat := analyze.Find[*pg.FuncCall](asked)[1]
+	for _, target := range arguments {
+		concat.Args = append(concat.Args, proto.CloneOf(target.GetResTarget().Val))
+	}
+	return pg.MakeResTargetNodeWithVal(asked, 0)
+}
