@@ -215,14 +215,16 @@ func compareRoles(ctx context.Context, from, to *store.Grant, db querier) (roleC
 
 // RoleScript returns a script for psql that gives the database it runs in the first store's roles, as Roles does.
 // It leaves cleave's login as it is, if that exists there. Custom settings come apart, since a session that has assigned one
-// to a role reads it as an empty string from then on, and no longer as null.
-func RoleScript(ctx context.Context, first *pgx.Conn) (roles, custom string, _ error) {
+// to a role reads it as an empty string from then on, and no longer as null. With names, it has only those roles, of any store.
+func RoleScript(ctx context.Context, first *pgx.Conn, names ...string) (roles, custom string, _ error) {
 	database, login := rand.Text(), first.Config().User // no name or value holds the former
 	statements, err := roleStatements(ctx, first, database)
 	script := []string{fmt.Sprintf("BEGIN;\nSELECT NOT EXISTS (SELECT FROM pg_catalog.pg_roles WHERE rolname = %s) AS login_is_new \\gset\n", literal.Text(login))}
 	for _, s := range statements {
 		sql := strings.Replace(s.SQL, `"`+database+`"`, `:"DBNAME"`, 1) + ";\n"
 		switch {
+		case names != nil && (!slices.Contains(names, s.Role) || strings.HasPrefix(sql, "GRANT "+config.SystemUser+" ")):
+			continue
 		case s.Role == login && !strings.HasPrefix(sql, "GRANT"):
 			if login == config.SystemUser { // what it owns needs its powers, but nobody needs to log in
 				sql = password.ReplaceAllString(sql, "PASSWORD NULL") + "ALTER ROLE " + login + " NOLOGIN;\n"

@@ -68,7 +68,8 @@ const borrowersSQL = namesSQL + `, roots (root) AS (
 		concat_ws(', ', nullif($1, ''), pronamespace::regnamespace, (SELECT string_agg(schema, ', ' ORDER BY schema) FROM favoured WHERE rolsuper OR nspowner = proowner)) path
 	ORDER BY 3`
 
-// lendPaths gives each borrower its search_path as soon as it is made. It returns the statements that take those back, and the path for refreshes.
+// lendPaths gives each borrower its search_path as soon as it is made. It returns the statements that take those back, once they have
+// shown that no value depends on the guess, and the path for refreshes.
 func lendPaths(ctx context.Context, first *pgx.Conn, given map[string]string, archive *pgdump.Archive, sum *Summary) (back []string, forViews string, _ error) {
 	usual, err := usualPath(ctx, first, given)
 	if err != nil {
@@ -82,6 +83,10 @@ func lendPaths(ctx context.Context, first *pgx.Conn, given map[string]string, ar
 	}
 	rows, _ := first.Query(ctx, borrowersSQL, usual)
 	borrowers, err := pgx.CollectRows(rows, pgx.RowToStructByPos[borrower])
+	if err != nil {
+		return nil, "", err
+	}
+	var guessed []borrower
 	for _, b := range borrowers {
 		if b.Ambiguous != "" {
 			b.Path = "pg_temp"
@@ -89,12 +94,19 @@ func lendPaths(ctx context.Context, first *pgx.Conn, given map[string]string, ar
 		} else if b.Unseen != "" {
 			sum.warn("the restore will run function %s without the operators of schema %s; give the function a search_path", b.Name, b.Unseen)
 		}
-		if archive.Follow(b.Class, b.OID, emptyPath+block("BEGIN PERFORM set_config('search_path', %s, true); ALTER FUNCTION %s SET search_path FROM CURRENT; SET LOCAL search_path = ''; END",
-			literal.Text("pg_catalog, "+b.Path), b.Name)) {
-			back = append(back, "ALTER FUNCTION "+b.Name+" RESET search_path;\n")
+		if archive.Follow(b.Class, b.OID, emptyPath+lend(b.Name, b.Path)) {
+			if back = append(back, "ALTER FUNCTION "+b.Name+" RESET search_path;\n"); b.Ambiguous == "" {
+				guessed = append(guessed, b)
+			}
 		}
 	}
-	return back, forViews, err
+	compare, err := comparePaths(ctx, first, guessed)
+	return append([]string{compare}, back...), forViews, err
+}
+
+func lend(function, path string) string {
+	return block("BEGIN PERFORM set_config('search_path', %s, true); ALTER FUNCTION %s SET search_path FROM CURRENT; SET LOCAL search_path = ''; END",
+		literal.Text("pg_catalog, "+path), function)
 }
 
 // meaningsSQL gives each definition that uses an operator of the application's or an extension's, with all its uses of their operators and

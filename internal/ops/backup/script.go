@@ -64,14 +64,18 @@ func (m moment) write(ctx context.Context, c *config.Cluster, out *bufio.Writer,
 	if err := content.write(ctx, out); err != nil {
 		return err
 	}
-	if err := errors.Join(archive.Script(ctx, out, afterRows), m.writeOthers(ctx, c, out, sum)); err != nil {
+	if err := archive.Script(ctx, out, afterRows); err != nil {
+		return err
+	}
+	othersSettings, err := m.writeOthers(ctx, c, out, sum)
+	if err != nil {
 		return err
 	}
 	ending := []string{block(refreshSQL, literal.Text("["+strings.Join(views, ",")+"]"), literal.Text(viewsPath)), strings.Join(takeBack, "")}
 	if db.major >= 17 { // which has filled its views with no search_path
 		slices.Reverse(ending)
 	}
-	fmt.Fprint(out, emptyPath, db.publications, "SET row_security = on;\n", strings.Join(ending, ""), customSettings)
+	fmt.Fprint(out, emptyPath, db.publications, "SET row_security = on;\n", strings.Join(ending, ""), customSettings, othersSettings)
 	err = archive.Script(ctx, out, triggers)
 	fmt.Fprint(out, emptyPath, block(sameMeaningsSQL, literal.Text(db.meanings), db.major), unfilledSQL)
 	return err
