@@ -11,6 +11,7 @@ import (
 	"cleave/internal/base/crashpoint"
 	"cleave/internal/base/sleep"
 	"cleave/internal/cross/foreignkey"
+	"cleave/internal/move/cutover"
 	"cleave/internal/move/replicate"
 	"cleave/internal/move/seed"
 	"cleave/internal/pg/sqlstate"
@@ -21,7 +22,12 @@ import (
 
 // prepare adds all that a move needs, or aborts a move that cannot have it.
 func (w *worker) prepare(ctx context.Context, job Job, from, to *store.Store) error {
-	if !job.Unforced { // it may stand for a lost one, which had flipped
+	if !job.Unforced { // it may stand for a lost one, which had flipped, or was flipping
+		for _, s := range []*store.Store{from, to} {
+			if err := concludeHandOver(ctx, w.stores, s, job.Group); err != nil {
+				return err
+			}
+		}
 		place, err := locate(ctx, w.stores, w.name)
 		if err != nil {
 			return err
@@ -40,6 +46,18 @@ func (w *worker) prepare(ctx context.Context, job Job, from, to *store.Store) er
 		return w.advance(ctx, job, Moving, "")
 	case isFinal(err):
 		return w.advance(ctx, job, Aborting, err.Error())
+	}
+	return err
+}
+
+// concludeHandOver ends a flip from a store, if one is under way.
+func concludeHandOver(ctx context.Context, stores *store.Set, s *store.Store, id int) error {
+	g, err := s.Await(ctx)
+	if err != nil {
+		return err
+	}
+	if a, ok := g.State.Group(id); ok && a.State != store.Owner && a.State != store.Follower {
+		_, err = cutover.Conclude(ctx, stores, s, id)
 	}
 	return err
 }
