@@ -6,8 +6,6 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
-	"slices"
-	"strings"
 	"time"
 
 	"github.com/jackc/pgx/v5"
@@ -180,33 +178,6 @@ func (s *Store) enrolUpgraded(ctx context.Context, tx pgx.Tx) error {
 			INSERT INTO cleave.roll SELECT $1, $2, true FROM cleave.meta WHERE stamp <> '' ON CONFLICT DO NOTHING) SELECT cleave.touch()`, s.Name, stamp)
 		return err
 	})
-}
-
-// requireUnused fails if a lease on a store of an older format is being renewed.
-func (p *Primary) requireUnused(ctx context.Context, format int) error {
-	if format >= Format {
-		return nil
-	}
-	beats := func() (all []string, err error) {
-		err = p.Pool.QueryRow(ctx, `SELECT array_agg(router || ' ' || beat ORDER BY router) FROM cleave.leases`).Scan(&all)
-		return all, err
-	}
-	before, err := beats()
-	if err != nil || len(before) == 0 {
-		return err
-	}
-	sleep.For(ctx, oldLeaseWait)
-	after, err := beats()
-	var names []string
-	for _, beat := range after {
-		if name, _, _ := strings.Cut(beat, "/"); !slices.Contains(before, beat) {
-			names = append(names, name)
-		}
-	}
-	if len(names) > 0 {
-		return fmt.Errorf("an older cleave still runs as %s; restart each with this version", strings.Join(names, ", "))
-	}
-	return err
 }
 
 // oldLeaseWait outlasts the lease of every earlier format.
