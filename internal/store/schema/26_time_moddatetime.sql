@@ -56,4 +56,10 @@ BEGIN
             OR prosrc ~ 'RETURN (pg_catalog\.)?jsonb_populate_record\(NEW, ' AND prosrc <> source -- an earlier format's
                 AND EXISTS (SELECT FROM pg_depend WHERE (classid, objid, deptype) = ('pg_proc'::regclass, pg_proc.oid, 'e')));
 END $$;
-REVOKE ALL ON FUNCTION cleave.require_rounded_stamps, cleave.share_moddatetime FROM PUBLIC;
+
+CREATE FUNCTION cleave.release_moddatetime() RETURNS void LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
+BEGIN
+    PERFORM cleave.run_own_ddl(format('CREATE OR REPLACE FUNCTION %s RETURNS trigger LANGUAGE c AS %L', p.oid::regprocedure, '$libdir/moddatetime'))
+    FROM pg_proc p WHERE proname = 'moddatetime' AND prosrc ~ 'RETURN jsonb_populate_record\(NEW, jsonb_build_object\(TG_ARGV\[0\], ' AND prosrc ~ 'lives in another store';
+END $$;
+REVOKE ALL ON FUNCTION cleave.require_rounded_stamps, cleave.share_moddatetime, cleave.release_moddatetime FROM PUBLIC;

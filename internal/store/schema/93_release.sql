@@ -151,6 +151,7 @@ BEGIN
     IF lost IS NOT NULL THEN
         RAISE dependent_objects_still_exist USING MESSAGE = lost || ' needs cleave''s clock; drop it, and make it again afterwards';
     END IF;
+    PERFORM cleave.release_moddatetime();
     PERFORM cleave.release_built_ins();
 END $$;
 
