@@ -46,6 +46,11 @@ func databaseNames(tree *pg.Node) (names []*string) {
 	if objectKind(tree) != pg.ObjectType_OBJECT_DATABASE {
 		return names
 	}
+	return objectNames(tree)
+}
+
+// objectNames returns the places where a statement of such a form names objects that are in no schema.
+func objectNames(tree *pg.Node) (names []*string) {
 	if n := tree.GetRenameStmt(); n != nil {
 		return []*string{&n.Subname}
 	}

@@ -27,6 +27,10 @@ func (d *Runner) changeIndexes(r *state.Request, rebuilds bool) (string, error) 
 	if err != nil {
 		return "", err
 	}
+	moves, err := d.requireTablespace(r)
+	if err != nil {
+		return "", err
+	}
 	var step *indexstep.Step
 	if r.Alone {
 		if step, err = indexstep.Begin(d.Tx.Context(), d.Stores.First(), owner, table.Qualified, droppedIndex(r)); err != nil {
@@ -53,7 +57,7 @@ func (d *Runner) changeIndexes(r *state.Request, rebuilds bool) (string, error) 
 		failed, err := indexstep.FailedTables(d.Tx.Context(), owner) // which takes no lock, since this transaction may have the table's
 		if err != nil {
 			return "", err
-		} else if !slices.Contains(failed, table.Qualified) {
+		} else if !moves && !slices.Contains(failed, table.Qualified) {
 			others = nil
 		} else if err := d.admitWhileMoving(r); err != nil {
 			return "", err

@@ -152,7 +152,11 @@ func (d *Runner) replayStatement(from *store.Store, to *txn.Participant, h hidde
 	if err != nil {
 		return err
 	}
-	call := wire.Text(`SELECT cleave.replay_ddl($1, $2, $3)`, d.Token(), cmp.Or(valued, r.SQL), h.actor)
+	sql, err := d.forTablespacesOf(to, cmp.Or(valued, r.SQL), false)
+	if sql == "" {
+		return err
+	}
+	call := wire.Text(`SELECT cleave.replay_ddl($1, $2, $3)`, d.Token(), sql, h.actor)
 	if err = d.despiteCopies(to, r, func() error { return g.exec(d.Tx.Tx, to, call) }); err == nil {
 		err = d.compareFills([]*store.Store{from, to.Store}, d.filledColumns(r))
 	}

@@ -39,6 +39,10 @@ func (d *Runner) changeSchemaInSteps(r *state.Request) (string, error) {
 	switch {
 	case err != nil:
 		return "", err
+	case r.Alone && tree.GetCreateTableSpaceStmt() != nil:
+		return d.createTablespace(stores, r, tree.GetCreateTableSpaceStmt().Tablespacename)
+	case r.Alone && tree.GetDropTableSpaceStmt() != nil:
+		return d.dropTablespace(stores, r)
 	case !r.Alone || len(r.Writes) == 0:
 	case detachOf(tree) == nil:
 		return d.changeIndexes(r, false)
@@ -77,6 +81,12 @@ func (d *Runner) runOnEach(stores []*store.Store, r *state.Request) (tag string,
 }
 
 func (d *Runner) runOn(p *txn.Participant, r *state.Request) (string, error) {
+	if sql, err := d.forTablespacesOf(p, r.Query.SQL, r.Alone); sql == "" {
+		return "", err
+	} else if sql != r.Query.SQL {
+		defer func(was wire.Query) { r.Query = was }(r.Query)
+		r.Query = wire.Query{SQL: sql, Once: true}
+	}
 	p.Writer = true
 	if r.Kind == analyze.DDL {
 		if err := d.Tx.AwaitBarrier(p, r.Plan); err != nil {

@@ -3,9 +3,12 @@ package pool
 import (
 	"maps"
 	"slices"
+	"strconv"
 	"strings"
 
+	"cleave/internal/pg/literal"
 	"cleave/internal/pg/wire"
+	"cleave/internal/sql/catalog"
 )
 
 // Settings is a session's departures from its user's defaults. It is never changed once made.
@@ -80,18 +83,34 @@ var ranks = map[string]int{"session_authorization": 1, "role": 2, "client_encodi
 
 // Assignments returns the queries that set values, for the session or for the transaction.
 func Assignments(values map[string]string, local bool) []wire.Query {
-	sql := `SELECT pg_catalog.set_config($1, $2, false)`
-	if local {
-		sql = `SELECT pg_catalog.set_config($1, $2, true)`
-	}
 	rank := func(name string) int { return ranks[name] }
 	var queries []wire.Query
 	for _, name := range slices.SortedFunc(maps.Keys(values), func(a, b string) int { return rank(a) - rank(b) }) {
 		if values[name] != Defined && !strings.HasPrefix(name, StartsWith) {
-			queries = append(queries, wire.Text(sql, name, values[name]))
+			queries = append(queries, assignment(name, values[name], local))
 		}
 	}
 	return queries
+}
+
+// assignment leaves a store that lacks a tablespace its default one, as DDL does.
+func assignment(name, value string, local bool) wire.Query {
+	var tablespaces []string
+	switch {
+	case value == "":
+	case name == "default_tablespace":
+		tablespaces = []string{value}
+	case name == "temp_tablespaces":
+		tablespaces = catalog.SplitPath(value)
+	}
+	switch {
+	case tablespaces != nil:
+		return wire.Text(`SELECT pg_catalog.set_config($1, CASE WHEN $3::pg_catalog.name[] OPERATOR(pg_catalog.<@) ARRAY(
+			SELECT spcname FROM pg_catalog.pg_tablespace UNION ALL SELECT '') THEN $2 ELSE '' END, $4)`, name, value, literal.Array(tablespaces), strconv.FormatBool(local))
+	case local:
+		return wire.Text(`SELECT pg_catalog.set_config($1, $2, true)`, name, value)
+	}
+	return wire.Text(`SELECT pg_catalog.set_config($1, $2, false)`, name, value)
 }
 
 // Use gives a connection that is in no transaction exactly these settings.
