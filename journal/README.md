@@ -175,6 +175,7 @@ One entry for each design decision: the problem, the options with their numbers,
 | [trial](trial.md) | How can a team know which reads a flip would slow? |
 | [observed-tables](observed-tables.md) | How does `check` learn which tables dynamic SQL uses? |
 | [recovery](recovery.md) | How are all stores restored to one point in time? |
+| [expiry](expiry.md) | When may a backup be removed? |
 | [one-holder](one-holder.md) | Who backs a store up, and what proves a backup whole? |
 | [standby-reads](standby-reads.md) | How can a standby answer as the primary would? |
 | [roll](roll.md) | How is a store told from another database of the same name? |

@@ -19,7 +19,7 @@ Each node has a lock of its own. So a switchover in a backup, or a nightly `expi
 | **Compare the manifest with a listing, for each point** | Chosen, for safety. It costs one file and a listing of at most two backups, for each store and repository. Backups by blocks add their earlier ones. |
 
 Backups run with `--no-expire-auto`. The primary expires only after it has seen the new one whole and without bad pages, or a deposed primary's hollow backup would push a good one out of retention.
-A separate `expire` ignores the option `expire-auto`, so that is read from `pgbackrest help`. A damaged backup is passed over and never deleted, so it counts towards retention.
+A separate `expire` ignores the option `expire-auto`, so that is read from `pgbackrest help`. [One way to expire](expiry.md) has what must hold before anything goes.
 
 ## An expire that wakes
 
@@ -34,11 +34,7 @@ So points were lost if those had expired meanwhile, or the log had a gap.
 | Remove only what is older than this primary's own backup | A primary that is cut off can take a backup that is newer than its successor's. |
 | **`expire --dry-run`, a replicated write, and then `repo-rm` of what it named** | Chosen. The write shows that there was no successor when the list was made, so nothing on it is a successor's, however late it goes. |
 
-It has two costs. It goes by the text of a log, in which a line that is not understood leaves its files. And `backup.info` lists an expired backup until the next backup mends it.
-`annotate` would mend it at once, but a paused one would write an old list over the successor's. The log goes by the ranges that the dry run keeps, since it names only the last of several folders that it would remove.
-`cleave pgbackrest NODE -- backup` and `expire` take the same way.
-
-A paused `backup` can still write its old list. That removes no file, and the primary's next backup lists them again.
+It goes by the text of a log, in which a line that is not understood leaves its files. The log goes by the ranges that the dry run keeps, since it names only the last of several folders that it would remove.
 
 ## Two repositories
 

@@ -30,6 +30,12 @@ const (
 	foundedNote  = "founded"       // the repositories that have had its stanza
 )
 
+// Stanza returns the one that a node of this machine archives to.
+func Stanza(c *config.Cluster, sc config.Store, n config.Node) string {
+	ending, _ := os.ReadFile(filepath.Join(n.Dir, stanzaNote))
+	return c.Archive.StanzaOf(sc) + string(ending)
+}
+
 // Archiver returns the options with which pgBackRest works on a node of this machine.
 func Archiver(c *config.Cluster, sc config.Store, n config.Node) pgbackrest.Options {
 	dir := n.Dir
@@ -37,8 +43,7 @@ func Archiver(c *config.Cluster, sc config.Store, n config.Node) pgbackrest.Opti
 		dir = resolved
 	}
 	host, port, _ := net.SplitHostPort(config.Bound(n.Postgres))
-	ending, _ := os.ReadFile(filepath.Join(dir, stanzaNote))
-	stanza := c.Archive.StanzaOf(sc) + string(ending)
+	stanza := Stanza(c, sc, n)
 	o := pgbackrest.New(c.Archive.PGBackRest).With("stanza", stanza).WithoutCipher(readRepos(n, plainNote, stanza)).
 		With("pg1-path", filepath.Join(dir, "data")).With("pg1-port", port).With("pg1-user", config.SystemUser).
 		With("lock-path", filepath.Join(dir, "pgbackrest")).With("spool-path", filepath.Join(dir, "pgbackrest")).
@@ -133,13 +138,19 @@ func FreeArchiver(n config.Node, inherit func() error) error {
 	return os.Remove(note)
 }
 
+// Source is a backup, and the log that follows it.
+type Source struct {
+	From   pgbackrest.Options
+	Repo   int // that has the backup
+	Backup string
+	Spares iter.Seq2[string, []byte] // files of the log that are taken before the archive's
+}
+
 // Recovery says how a store gets back to a restore point.
 type Recovery struct {
-	Name     string // see Restored
-	From     pgbackrest.Options
-	Repo     int // that has the backup
-	Backup   string
-	Spares   iter.Seq2[string, []byte] // files of the log that are taken before the archive's
+	Source
+	Instead  func(damage error) (Source, error) // gives the next best backup
+	Name     string                             // see Restored
 	Point    string
 	Timeline uint32
 	Then     string // one line of SQL, for the application's database
@@ -150,8 +161,11 @@ const (
 	spare        = ".spare" // follows such a file's name in pg_wal, during a restore
 )
 
-// Restored returns the name of the recovery that a node's data comes from, if any.
+// Restored returns the name of the recovery that a node's data comes from, unless a server has been started on it since.
 func Restored(n config.Node) string {
+	if !exists(filepath.Join(n.Dir, "founding")) || exists(filepath.Join(n.Dir, "data", "postmaster.opts")) {
+		return ""
+	}
 	name, _ := os.ReadFile(filepath.Join(n.Dir, "data", restoredNote))
 	return string(name)
 }
@@ -159,8 +173,8 @@ func Restored(n config.Node) string {
 // Restore fills an empty node with a store's data as of a restore point. The node then founds the store.
 func (s *Server) Restore(ctx context.Context, r Recovery) error {
 	return s.build(func(dir string) error {
-		from := r.From.With("pg1-path", dir).With("lock-path", s.path("pgbackrest")).With("spool-path", s.path("pgbackrest"))
-		if err := from.Do(ctx, "restore", fmt.Sprint("--repo=", r.Repo), "--set="+r.Backup); err != nil {
+		from, err := s.unpack(ctx, dir, &r)
+		if err != nil {
 			return err
 		}
 		for name, content := range r.Spares {
@@ -173,7 +187,7 @@ func (s *Server) Restore(ctx context.Context, r Recovery) error {
 			return err
 		}
 		get := "cp pg_wal/%f" + spare + " %p 2>/dev/null || exec " + strings.ReplaceAll(from.Shell(), "%", "%%") + " archive-get %f %p"
-		err := s.singleIn(ctx, dir, s.cluster.Database, r.Then+"\n", "restore_command="+get,
+		err = s.singleIn(ctx, dir, s.cluster.Database, r.Then+"\n", "restore_command="+get,
 			"recovery_target_name="+r.Point, fmt.Sprint("recovery_target_timeline=", r.Timeline), "recovery_target_action=promote",
 			"hot_standby=off", "password_encryption=scram-sha-256", "default_transaction_read_only=off", "search_path=pg_catalog", "log_min_error_statement=panic", "log_statement=none")
 		if err != nil {
@@ -185,6 +199,20 @@ func (s *Server) Restore(ctx context.Context, r Recovery) error {
 		}
 		return errors.Join(err, os.RemoveAll(s.path(archivedNote)), writeFile(s.path("founding"), ""), writeFile(filepath.Join(dir, restoredNote), r.Name))
 	})
+}
+
+// unpack fills a directory from the first backup that is not damaged, and returns the options for its log.
+func (s *Server) unpack(ctx context.Context, dir string, r *Recovery) (pgbackrest.Options, error) {
+	for over := "--no-delta"; ; over = "--delta" { // which also replaces what the last try has left in tablespaces
+		from := r.From.With("pg1-path", dir).With("lock-path", s.path("pgbackrest")).With("spool-path", s.path("pgbackrest"))
+		err := from.Do(ctx, "restore", fmt.Sprint("--repo=", r.Repo), "--set="+r.Backup, over)
+		if !pgbackrest.Damaged(err) {
+			return from, err
+		}
+		if r.Source, err = r.Instead(err); err != nil {
+			return nil, err
+		}
+	}
 }
 
 // dropPreparedInBackup is dropLaterPrepared for data whose log is still in the archive.

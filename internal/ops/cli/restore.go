@@ -12,7 +12,6 @@ import (
 	"github.com/spf13/cobra"
 
 	"cleave/internal/ops/recovery"
-	"cleave/internal/store"
 )
 
 func init() { commands = append(commands, restorePointCommand, restoreCommand, pgbackrestCommand) }
@@ -33,16 +32,7 @@ func createPointCommand(a *app) *cobra.Command {
 			if err != nil {
 				return err
 			}
-			stores, err := store.Inspect(c)
-			if err != nil {
-				return err
-			}
-			defer stores.Close()
-			taker, err := recovery.NewTaker(c, stores)
-			if err != nil {
-				return err
-			}
-			p, err := taker.Take(cmd.Context())
+			p, err := recovery.Take(cmd.Context(), c)
 			if err != nil {
 				return fmt.Errorf("no restore point was taken: %w", err)
 			}

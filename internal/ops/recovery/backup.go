@@ -1,11 +1,13 @@
 package recovery
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"log/slog"
 	"slices"
+	"strings"
 	"time"
 
 	"cleave/internal/node"
@@ -45,18 +47,20 @@ func (k *keeper) backUp(ctx context.Context, self *node.Report, held *holding, b
 	return k.makeRoom(ctx, self, held, b)
 }
 
-// makeRoom expires what the newest backup, which must be whole, has replaced. The next check repeats it if it fails.
+// makeRoom expires what the newest backup, which must be whole, has replaced, unless the configuration leaves that to the owner.
+// The next check repeats it if it fails, or has to wait for a restore point.
 func (k *keeper) makeRoom(ctx context.Context, self *node.Report, held *holding, newest pgbackrest.Backup) error {
-	err := badPages(held, newest)
-	if err == nil {
-		err = k.expireAfterBackup(ctx, self, held)
+	wanted, err := held.options.ExpiresAfterBackup(ctx)
+	if err = cmp.Or(badPages(held, newest), err); err == nil && wanted {
+		_, err = k.expireAfterPoint(ctx, self, held.repo.Key)
 	}
-	k.expiring[held.repo.Key] = err != nil
+	if k.expiring[held.repo.Key] = err != nil; errors.Is(err, errNoLaterPoint) {
+		slog.Info("an expiry waits", "because", err)
+		return nil
+	}
 	return err
 }
 
-// takeBackup resumes no backup, since that may have been of another node, and pgBackRest would go by the files' sizes and times.
-// Nothing expires until the new one is seen to be whole.
 func (k *keeper) takeBackup(ctx context.Context, self *node.Report, held *holding, because error) (b pgbackrest.Backup, _ error) {
 	options, err := login(ctx, k.cluster, k.store, k.node)
 	if err != nil {
@@ -67,20 +71,36 @@ func (k *keeper) takeBackup(ctx context.Context, self *node.Report, held *holdin
 		return b, err
 	}
 	slog.Info("backing up the store", "to", held.place, "type", kind, "because", because)
-	if err := options.Do(ctx, "backup", fmt.Sprint("--repo=", held.repo.Key), "--type="+kind, "--start-fast", "--no-resume", "--no-expire-auto"); err != nil {
-		return b, err
+	_, b, err = k.newBackup(ctx, self, func(safely ...string) error {
+		return options.Do(ctx, append([]string{"backup", fmt.Sprint("--repo=", held.repo.Key), "--type=" + kind, "--start-fast"}, safely...)...)
+	})
+	return b, err
+}
+
+// newBackup returns the one that a command takes, having seen that it is whole. The command expires nothing. It resumes no backup,
+// since that may have been of another node, and pgBackRest would go by the files' sizes and times.
+func (k *keeper) newBackup(ctx context.Context, self *node.Report, take func(safely ...string) error) (*holding, pgbackrest.Backup, error) {
+	_, before, err := k.look(ctx, self)
+	if err == nil {
+		err = take("--no-resume", "--no-expire-auto")
+	}
+	if err != nil {
+		return nil, pgbackrest.Backup{}, err
 	}
 	_, holdings, err := k.look(ctx, self)
-	if err != nil {
-		return b, err
-	}
+	var held *holding
+	var newest pgbackrest.Backup
 	for _, now := range holdings {
-		if now.repo.Key == held.repo.Key && len(now.backups) > 0 {
-			b = now.backups[len(now.backups)-1]
-			return b, now.whole(ctx, b.Label)
+		for _, b := range now.backups {
+			if !before[0].info.Lists(b.Label, now.repo.Key) && b.Timestamp.Stop >= newest.Timestamp.Stop {
+				held, newest = now, b
+			}
 		}
 	}
-	return b, errors.New("it is not listed")
+	if err != nil || held == nil {
+		return nil, newest, cmp.Or(err, errors.New("the new backup is not listed"))
+	}
+	return held, newest, held.whole(ctx, newest.Label)
 }
 
 // kindFor builds on the last full backup, which is the one that pgBackRest takes, only if that is recent and whole.
@@ -105,4 +125,18 @@ func badPages(held *holding, b pgbackrest.Backup) error {
 		return nil
 	}
 	return fmt.Errorf("backup %s in %s has pages with bad checksums, so no earlier one expires; pgBackRest's `info --set=%[1]s` names their files", b.Label, held.place)
+}
+
+// damage names what has been read and found damaged, while the repository still has it.
+func damage(held *holding) error {
+	var names []string
+	for name, damaged := range held.damaged {
+		if damaged && (held.info.Lists(name, held.repo.Key) || !strings.Contains(name, "-") && len(held.backups) > 0 && name >= held.backups[0].Archive.Start) {
+			names = append(names, name)
+		}
+	}
+	if slices.Sort(names); len(names) == 0 {
+		return nil
+	}
+	return fmt.Errorf("pgBackRest's `verify` has found damage in %s: %s", held.place, strings.Join(names, ", "))
 }

@@ -2,43 +2,183 @@ package recovery
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"log/slog"
-	"strings"
+	"math"
+	"slices"
 
 	"cleave/internal/node"
 	"cleave/internal/node/postgres"
+	"cleave/internal/node/wal"
+	"cleave/internal/pg/pgbackrest"
 	"cleave/internal/store"
 )
 
-// pgBackRest's `expire` removes every backup that it did not know when it began. After a pause, that includes a successor's, and
-// a repository has nothing to fence it with. So it only ever runs dry. The node then shows that it has no successor yet, and removes
-// what the dry run has named. No later primary needs any of that, however late it goes.
+// errNoLaterPoint says that an expiry would take what the newest restore point needs.
+var errNoLaterPoint = errors.New("no later restore point is whole in every store")
 
-// expireAfterBackup leaves that to the owner if the configuration says so.
-func (k *keeper) expireAfterBackup(ctx context.Context, self *node.Report, held *holding, args ...string) error {
-	if wanted, err := held.options.ExpiresAfterBackup(ctx); !wanted {
-		return err
+// expire is the only way in which a backup, or the log that follows one, leaves a repository. It takes options of pgBackRest's
+// command, and returns the backups that it has removed.
+//
+// That command goes by one stanza's list, and removes every backup that it did not know when it began. After a pause that includes
+// a successor's, and a repository has nothing to fence it with. So it only ever runs dry. The node shows that a restore can do without
+// what it has named, and that there is no successor yet. No later point needs any of that, however late it goes.
+func (k *keeper) expire(ctx context.Context, self *node.Report, repo int, args ...string) ([]string, error) {
+	history, held, err := k.lookInto(ctx, self, repo)
+	if err != nil {
+		return nil, err
 	}
-	return k.expire(ctx, self, held, args...)
-}
-
-// expire takes further options of pgBackRest's command.
-func (k *keeper) expire(ctx context.Context, self *node.Report, held *holding, args ...string) error {
-	paths, err := held.options.Expired(ctx, held.stanza, args...)
+	plan, err := held.options.Expired(ctx, held.stanza, args...)
+	if err != nil {
+		return nil, err
+	}
+	plan.Backups = slices.DeleteFunc(plan.Backups, held.mayBeRunning)
+	if held.losesTo(plan) {
+		err = k.canDoWithout(ctx, history, held, plan)
+	}
 	if err == nil {
 		err = k.confirmTerm(ctx, self.Term)
 	}
 	if err != nil {
-		return err
+		return nil, fmt.Errorf("nothing has expired in %s: %w", held.place, err)
 	}
+	paths := plan.Paths()
 	for _, path := range paths {
 		if err := held.options.Remove(ctx, path); err != nil {
-			return err
+			return nil, err
 		}
 	}
-	slog.Info("expired backups and log", "in", held.place, "paths", len(paths))
-	return nil
+	slog.Info("expired backups and log", "in", held.place, "backups", plan.Backups, "paths", len(paths))
+	if left := held.without(plan).backups; len(left) > 0 && len(left) < len(held.backups) {
+		_ = k.relist(ctx, repo, left[len(left)-1].Label) // or else the next backup does
+	}
+	return plan.Backups, nil
+}
+
+// expireAfterPoint takes a restore point if that is all that the expiry waits for.
+func (k *keeper) expireAfterPoint(ctx context.Context, self *node.Report, repo int, args ...string) ([]string, error) {
+	removed, err := k.expire(ctx, self, repo, args...)
+	if !errors.Is(err, errNoLaterPoint) {
+		return removed, err
+	}
+	taking, cancel := context.WithTimeout(ctx, markPatience) // the point may wait for a gap that this node must fill
+	defer cancel()
+	if _, failed := Take(taking, k.cluster); failed != nil {
+		return nil, fmt.Errorf("%w, and none can be taken: %w", err, failed)
+	}
+	return k.expire(ctx, self, repo, args...)
+}
+
+// mayBeRunning is true of a backup that has begun after all the finished ones.
+func (h *holding) mayBeRunning(label string) bool {
+	return !h.info.Lists(label, h.repo.Key) &&
+		!slices.ContainsFunc(h.backups, func(b pgbackrest.Backup) bool { return pgbackrest.Begun(b.Label) > pgbackrest.Begun(label) })
+}
+
+// losesTo is false only if a plan takes nothing but what is left of unfinished backups, and log from before the first finished one.
+func (h *holding) losesTo(plan pgbackrest.Expiry) bool {
+	return slices.ContainsFunc(h.info.Backups, func(b pgbackrest.Backup) bool {
+		return b.Database.Repo == h.repo.Key && (slices.Contains(plan.Backups, b.Label) || plan.TakesLogFrom(b.Archive.Start))
+	})
+}
+
+// without returns what a plan would leave to a restore: the backups after which it keeps all the log.
+func (h *holding) without(plan pgbackrest.Expiry) *holding {
+	left := *h
+	left.backups = slices.DeleteFunc(slices.Clone(h.backups), func(b pgbackrest.Backup) bool {
+		return slices.Contains(plan.Backups, b.Label) || b.Archive.Start < plan.KeptFrom(h.folder)
+	})
+	return &left
+}
+
+// canDoWithout judges a plan by names and sizes, which is quick, and then again once every byte has been read.
+func (k *keeper) canDoWithout(ctx context.Context, history wal.History, held *holding, plan pgbackrest.Expiry) error {
+	if err := held.keepsItsStart(ctx, history, plan); err != nil {
+		return err
+	}
+	source := func() (string, error) { // a released store has no points, and is restored by pgBackRest itself
+		left := held.without(plan)
+		b, err := left.firstWhole(ctx, left.bases(history, math.MaxUint64))
+		return b.Label, err
+	}
+	if !k.cluster.HasOnlyStores() {
+		p, err := k.repo.newest(ctx, held.repo.Key)
+		if err != nil {
+			return err
+		}
+		source = func() (string, error) { return held.stillRestores(ctx, p, plan) }
+	}
+	if _, err := source(); err != nil {
+		return err
+	}
+	read, err := held.verify(ctx)
+	if err == nil {
+		err = held.keepsItsStart(ctx, history, plan)
+	}
+	if err != nil {
+		return err
+	}
+	label, err := source()
+	if err == nil && label != "" && !read.Valid[label] {
+		err = fmt.Errorf("pgbackrest verify has not read backup %s", label)
+	}
+	return err
+}
+
+// keepsItsStart fails if the oldest backup that stays is of less use than one that goes. pgBackRest counts any backup towards
+// retention, and the points that follow a damaged one rest on an earlier one.
+func (h *holding) keepsItsStart(ctx context.Context, history wal.History, plan pgbackrest.Expiry) error {
+	left := h.without(plan).backups
+	if len(left) == 0 {
+		return errors.New("no backup would be left")
+	}
+	first, bases := left[0], h.bases(history, math.MaxUint64)
+	flaw := h.whole(ctx, first.Label)
+	switch {
+	case flaw == nil && !slices.ContainsFunc(bases, func(b base) bool { return b.Label == first.Label }):
+		flaw = errors.New("the store's log does not continue it")
+	case flaw == nil && first.Error:
+		flaw, bases = errors.New("it has pages with bad checksums"), slices.DeleteFunc(bases, func(b base) bool { return b.Error })
+	case !errors.Is(flaw, errLacks):
+		return flaw
+	}
+	earlier, err := h.firstWhole(ctx, slices.DeleteFunc(bases, func(b base) bool { return b.Label >= first.Label }))
+	if errors.Is(err, errLacks) {
+		return nil
+	} else if err != nil {
+		return err
+	}
+	return fmt.Errorf("backup %s cannot take the place of %s, and `expire --set=%[1]s` removes it: %[3]w", first.Label, earlier.Label, flaw)
+}
+
+// stillRestores returns the backup from which a point would be restored after a plan, if the store is in it. The point must be later than
+// each backup that goes. So every newer one does without them too, and the stores' expiries need not agree on a point.
+func (h *holding) stillRestores(ctx context.Context, p Point, plan pgbackrest.Expiry) (string, error) {
+	i := slices.IndexFunc(p.Stores, func(at Place) bool { return at.Stanza == h.stanza && at.System == h.system })
+	if i < 0 {
+		if p.Time.Unix() <= h.backups[len(h.backups)-1].Timestamp.Stop {
+			return "", errNoLaterPoint
+		}
+		return "", nil
+	}
+	at := p.Stores[i]
+	if slices.ContainsFunc(h.backups, func(b pgbackrest.Backup) bool {
+		return slices.Contains(plan.Backups, b.Label) && b.Archive.Stop >= at.Segment
+	}) {
+		return "", errNoLaterPoint
+	}
+	after, err := h.without(plan).sourceFor(ctx, at)
+	if errors.Is(err, errLacks) {
+		return "", fmt.Errorf("%w: for point %s, %w", errNoLaterPoint, p.Name, err)
+	} else if err != nil || !after.badPages {
+		return after.label, err
+	}
+	before, err := h.sourceFor(ctx, at)
+	if err == nil && !before.badPages {
+		err = fmt.Errorf("backup %s has pages with bad checksums, and %s has none", after.label, before.label)
+	}
+	return after.label, err
 }
 
 // confirmTerm succeeds only if no other node had been promoted after that term when it was called.
@@ -54,31 +194,6 @@ func (k *keeper) confirmTerm(ctx context.Context, term uint64) error {
 	now, err := node.Status(ctx, k.cluster, k.node)
 	if err == nil && now.Term != term {
 		return errDeposed
-	}
-	return err
-}
-
-// eachRepository is for a person's command. It works on the repository that --repo names, or else on all, and passes on the options
-// that say what expires.
-func (k *keeper) eachRepository(ctx context.Context, self *node.Report, args []string, work func(*holding, []string) error) error {
-	var repo string
-	var retention []string
-	for i, arg := range args {
-		name, value, joined := strings.Cut(arg, "=")
-		if !joined && i+1 < len(args) {
-			value = args[i+1]
-		}
-		if name == "--repo" {
-			repo = value
-		} else if name == "--set" || strings.HasPrefix(name, "--repo") && strings.Contains(name, "-retention-") {
-			retention = append(retention, name+"="+value)
-		}
-	}
-	_, holdings, err := k.look(ctx, self)
-	for _, held := range holdings {
-		if err == nil && (repo == "" || repo == fmt.Sprint(held.repo.Key)) {
-			err = work(held, retention)
-		}
 	}
 	return err
 }

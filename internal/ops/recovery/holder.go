@@ -3,9 +3,7 @@ package recovery
 import (
 	"context"
 	"errors"
-	"fmt"
-	"io"
-	"slices"
+	"log/slog"
 	"time"
 
 	"cleave/internal/base/config"
@@ -14,10 +12,6 @@ import (
 	"cleave/internal/node/postgres"
 	"cleave/internal/pg/pgbackrest"
 )
-
-// pgBackRest counts on one lock for a stanza: a backup or an expiry removes any unfinished backup that it finds. Each machine has a lock
-// of its own, so these commands run only for the primary, and end with its term.
-var exclusive = []string{"backup", "expire", "annotate", "stanza-create", "stanza-upgrade"}
 
 var errDeposed = errors.New("the node is no longer its store's primary")
 
@@ -43,59 +37,22 @@ func duringTerm(ctx context.Context, c *config.Cluster, n config.Node, term uint
 	return err
 }
 
-// Run runs one of pgBackRest's commands for a node of this machine.
-func Run(ctx context.Context, c *config.Cluster, name string, args []string, stdout, stderr io.Writer) error {
-	k, err := newKeeper(c, name)
-	if err != nil {
-		return err
-	}
-	options, err := login(ctx, c, k.store, k.node)
-	if err != nil {
-		return err
-	}
-	run := func(ctx context.Context, more ...string) error {
-		cmd := options.With("log-level-stderr", "info").Command(ctx, slices.Concat(args, more)...)
-		cmd.Stdout, cmd.Stderr = stdout, stderr
-		return cmd.Run()
-	}
-	command := commandOf(args)
-	if !slices.Contains(exclusive, command) {
-		return run(ctx)
-	}
-	self, err := node.Status(ctx, c, k.node)
-	if err != nil || self.Role != node.Primary {
-		return fmt.Errorf("%s is not the primary of store %s, and %s could spoil a backup that the primary is taking; run it for the primary", name, k.store.Name, command)
-	}
-	return duringTerm(ctx, c, k.node, self.Term, func(ctx context.Context) (err error) {
-		expire := k.expire
-		switch {
-		case command == "expire" && !slices.Contains(args, "--dry-run"):
-			err = run(ctx, "--dry-run") // which checks the options, and shows what goes
-		case command == "backup" && !slices.Contains(args, "--no-expire-auto"):
-			if !slices.Contains(args, "--expire-auto") {
-				expire = k.expireAfterBackup
-			}
-			args = slices.DeleteFunc(args, func(arg string) bool { return arg == "--expire-auto" })
-			err = run(ctx, "--no-expire-auto")
-		default:
-			return run(ctx)
+// holdLocks keeps a plain `pgbackrest expire` or `backup` of this machine off the node's stanza, since that would pass no guard.
+// cleave's own have other locks.
+func (k *keeper) holdLocks(ctx context.Context) {
+	locks := pgbackrest.Locks{}
+	var complaint string
+	for pause := time.Duration(0); sleep.For(ctx, pause); pause = min(2*pause+time.Second, checkEvery) {
+		stanza := postgres.Stanza(k.cluster, k.store, k.node)
+		info, err := k.repo.stanza(stanza).Info(ctx)
+		if err == nil {
+			err = locks.Hold(ctx, stanza, info)
 		}
-		if err != nil {
-			return err
-		}
-		return k.eachRepository(ctx, self, args, func(held *holding, retention []string) error { return expire(ctx, self, held, retention...) })
-	})
-}
-
-// commandOf passes over options. Their values may be words of their own, so it looks for the commands that matter, and for those that
-// take such a word as their argument.
-func commandOf(args []string) string {
-	for _, arg := range args {
-		if slices.Contains(exclusive, arg) || slices.Contains([]string{"help", "repo-ls", "repo-get", "repo-rm"}, arg) {
-			return arg
+		if err != nil && err.Error() != complaint && ctx.Err() == nil {
+			complaint = err.Error()
+			slog.Warn("cannot keep pgBackRest's own expiry off the stanza", "error", err)
 		}
 	}
-	return ""
 }
 
 // login returns the options with which pgBackRest can back up a node of this machine.

@@ -10,7 +10,6 @@ import (
 	"slices"
 	"strings"
 
-	"cleave/internal/base/config"
 	"cleave/internal/node/wal"
 	"cleave/internal/pg/pgbackrest"
 )
@@ -25,6 +24,7 @@ type holding struct {
 	info      pgbackrest.Stanza // of every repository
 	repo      pgbackrest.Repo
 	stanza    string
+	system    uint64
 	place     string // the stanza and the repository, for messages
 	folder    string // of the log, if the repository knows the database
 	backups   []pgbackrest.Backup
@@ -32,15 +32,16 @@ type holding struct {
 	spares    map[string]string              // their paths, by segment and checksum
 	histories map[uint32]wal.History
 	missing   map[string]string // a file that each backup lacks, if any
+	damaged   map[string]bool   // the backups and segments that have been read, and are not as they were written
 }
 
 // holdingsOf takes a system identifier, and leaves out the repositories that cannot be read.
 func holdingsOf(stanza string, info pgbackrest.Stanza, system uint64) (all []*holding) {
 	for _, repo := range info.Readable() {
 		h := &holding{
-			options: info.Options.With("repo", fmt.Sprint(repo.Key)), info: info, repo: repo, stanza: stanza, place: "stanza " + stanza,
+			options: info.In(repo.Key), info: info, repo: repo, stanza: stanza, system: system, place: "stanza " + stanza,
 			backups: info.BackupsOf(system, repo.Key), folders: map[string]map[string][]string{}, spares: map[string]string{},
-			histories: map[uint32]wal.History{}, missing: map[string]string{},
+			histories: map[uint32]wal.History{}, missing: map[string]string{}, damaged: map[string]bool{},
 		}
 		if len(info.Repos) > 1 {
 			h.place += fmt.Sprint(" of repository ", repo.Key)
@@ -53,38 +54,13 @@ func holdingsOf(stanza string, info pgbackrest.Stanza, system uint64) (all []*ho
 	return all
 }
 
-// stanzaOf returns the stanza for the database that a store now is. A managed store that was taken out and has come back
-// empty gets another, so the points of its earlier life can still be restored.
-func (r Repository) stanzaOf(ctx context.Context, c *config.Cluster, sc config.Store, system uint64) (string, pgbackrest.Stanza, error) {
-	name := c.Archive.StanzaOf(sc)
-	info, err := r.infoOfAll(ctx, name)
-	if err != nil || info.System() == system {
-		return name, info, err
-	}
-	if sc.External != "" || sc.Name == c.Stores[0].Name {
-		if info.System() != 0 {
-			err = fmt.Errorf("stanza %s holds another database than store %s; give archive.name, or an external store's stanza, a value of its own", name, sc.Name)
-		}
-		return name, info, err
-	}
-	later := fmt.Sprint(name, "-", system)
-	own, err := r.infoOfAll(ctx, later)
-	if info.System() == 0 && own.System() == 0 {
-		return name, info, err
-	}
-	return later, own, err
-}
-
-// infoOfAll fails if any repository cannot be read. Only a restore can do without one.
-func (r Repository) infoOfAll(ctx context.Context, stanza string) (pgbackrest.Stanza, error) {
-	info, err := r.stanza(stanza).Info(ctx)
-	return info, cmp.Or(err, info.Unreadable())
-}
-
 var archivedFile = regexp.MustCompile(`^(?:([0-9A-F]{24})-([0-9a-f]{40})(?:\.\w+)?|([0-9A-F]{8}\.history))$`)
 
 // checksum returns that of a segment, or "" for a history file.
 func (h *holding) checksum(ctx context.Context, file string) (string, error) {
+	if h.damaged[file] {
+		return "", fmt.Errorf("%w an undamaged %s in %s", errLacks, file, h.place)
+	}
 	folder := h.folder
 	if path.Ext(file) == "" {
 		folder = path.Join(folder, file[:16])
@@ -146,6 +122,9 @@ func (h *holding) bases(history wal.History, before wal.LSN) (all []base) {
 
 // whole says which file a backup lacks.
 func (h *holding) whole(ctx context.Context, label string) error {
+	if h.damaged[label] {
+		return fmt.Errorf("%w an undamaged copy of backup %s in %s", errLacks, label, h.place)
+	}
 	file, known := h.missing[label]
 	if !known {
 		var err error
@@ -158,6 +137,19 @@ func (h *holding) whole(ctx context.Context, label string) error {
 		return fmt.Errorf("%w the file %s of backup %s in %s", errLacks, file, label, h.place)
 	}
 	return nil
+}
+
+// verify reads every byte. From then on the holding lacks what is damaged, unless that has a spare copy.
+func (h *holding) verify(ctx context.Context) (pgbackrest.Verified, error) {
+	read, err := h.options.Verify(ctx, h.folder)
+	for label, valid := range read.Valid {
+		h.damaged[label] = !valid
+	}
+	for _, segment := range read.Segments {
+		sum, _ := h.checksum(ctx, segment)
+		h.damaged[segment] = h.spares[segment+sum] == ""
+	}
+	return read, err
 }
 
 // firstWhole passes over the backups that lack files.

@@ -1,6 +1,7 @@
 package recovery
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -34,7 +35,8 @@ type keeper struct {
 	next     time.Time         // of the primary's next check
 	gapSince map[int]time.Time // by repository
 	failed   map[int]failedBackup
-	expiring map[int]bool // the expiry after the last backup has yet to succeed
+	expiring map[int]bool               // the expiry after the last backup has yet to succeed
+	damaged  map[string]map[string]bool // see holding; by its place
 }
 
 func newKeeper(c *config.Cluster, name string) (*keeper, error) {
@@ -43,7 +45,8 @@ func newKeeper(c *config.Cluster, name string) (*keeper, error) {
 		return nil, err
 	}
 	repo, err := Open(c, c.Archive.Name)
-	return &keeper{cluster: c, store: sc, node: sc.Nodes[i], repo: repo, segments: postgres.SegmentsOf(sc.Nodes[i]), expiring: map[int]bool{}}, err
+	return &keeper{cluster: c, store: sc, node: sc.Nodes[i], repo: repo, segments: postgres.SegmentsOf(sc.Nodes[i]), expiring: map[int]bool{},
+		damaged: map[string]map[string]bool{}}, err
 }
 
 // KeepBackups runs beside a node until ctx ends, if the cluster has an archive. A primary backs its store up and fills the
@@ -53,6 +56,7 @@ func KeepBackups(ctx context.Context, c *config.Cluster, name string) {
 	if err != nil {
 		return
 	}
+	go k.holdLocks(ctx)
 	repeat(ctx, "back up the store", func() error {
 		self, err := node.Status(ctx, c, k.node)
 		switch {
@@ -80,7 +84,37 @@ func (k *keeper) look(ctx context.Context, self *node.Report) (wal.History, []*h
 		return nil, nil, err
 	}
 	history, err := k.segments.History(uint32(self.Term))
-	return history, holdingsOf(stanza, info, system), errors.Join(err, postgres.NoteStanza(k.cluster, k.store, k.node, stanza, info.Unencrypted))
+	holdings := holdingsOf(stanza, info, system)
+	for _, held := range holdings {
+		if known := k.damaged[held.place]; known != nil {
+			held.damaged = known
+		}
+		k.damaged[held.place] = held.damaged
+	}
+	return history, holdings, errors.Join(err, postgres.NoteStanza(k.cluster, k.store, k.node, stanza, info.Unencrypted))
+}
+
+// lookInto is look for one repository, whose list of backups it mends first.
+func (k *keeper) lookInto(ctx context.Context, self *node.Report, repo int) (wal.History, *holding, error) {
+	for again := true; ; again = false {
+		history, holdings, err := k.look(ctx, self)
+		i := slices.IndexFunc(holdings, func(h *holding) bool { return h.repo.Key == repo })
+		if err != nil || i < 0 {
+			return nil, nil, cmp.Or(err, fmt.Errorf("there is no repository %d", repo))
+		}
+		label, err := holdings[i].info.Unlisted(ctx, holdings[i].stanza, repo)
+		if err != nil || label == "" || !again {
+			return history, holdings[i], err
+		}
+		if err := k.relist(ctx, repo, label); err != nil {
+			return nil, nil, err
+		}
+	}
+}
+
+// relist takes the node's lock, so it fails beside a backup, which mends the list too.
+func (k *keeper) relist(ctx context.Context, repo int, label string) error {
+	return postgres.Archiver(k.cluster, k.store, k.node).With("repo", fmt.Sprint(repo)).Relist(ctx, label)
 }
 
 // follow lets go of the log up to the first segment that a restore could need, and that a repository lacks.
@@ -137,12 +171,17 @@ func (k *keeper) lead(ctx context.Context, self *node.Report) error {
 		}
 	}
 	trouble = errors.Join(err, trouble)
-	return errors.Join(trouble, waits, k.noteTrouble(ctx, errors.Join(trouble, unencrypted(holdings))))
+	return errors.Join(trouble, waits, k.noteTrouble(ctx, errors.Join(trouble, k.unencrypted(ctx, holdings))))
 }
 
 // prepare is look, once every repository has the stanza and the archiver may push.
 func (k *keeper) prepare(ctx context.Context, self *node.Report) (wal.History, []*holding, error) {
 	history, holdings, err := k.look(ctx, self)
+	if err == nil && len(holdings[0].info.Unencrypted) > 0 {
+		if err = k.encrypt(ctx, holdings[0]); err == nil {
+			history, holdings, err = k.look(ctx, self)
+		}
+	}
 	if err == nil && slices.ContainsFunc(holdings, (*holding).unknown) {
 		if err = k.createStanza(ctx, holdings); err == nil {
 			history, holdings, err = k.look(ctx, self)
@@ -181,7 +220,7 @@ func (k *keeper) keep(ctx context.Context, self *node.Report, history wal.Histor
 			if err == nil && k.expiring[repo] && last.Label == held.backups[len(held.backups)-1].Label {
 				return k.makeRoom(ctx, self, held, last.Backup)
 			}
-			return errors.Join(err, badPages(held, last.Backup))
+			return errors.Join(err, badPages(held, last.Backup), damage(held))
 		}
 		return k.backUp(ctx, self, held, errDue)
 	case k.gapSince[repo].IsZero():
@@ -206,7 +245,7 @@ func (k *keeper) fill(ctx context.Context, held *holding, history wal.History, f
 			continue
 		}
 		_, err := held.checksum(ctx, file)
-		if errors.Is(err, errLacks) {
+		if errors.Is(err, errLacks) && !held.damaged[file] { // pgBackRest replaces no file
 			content, failed := k.fetch(ctx, history, start)
 			if failed != nil {
 				return fmt.Errorf("%w, and no node gives it: %w", err, failed)

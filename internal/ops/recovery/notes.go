@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"log/slog"
 	"slices"
 	"strings"
 	"time"
@@ -53,14 +54,27 @@ func (k *keeper) noteRepositories(ctx context.Context, holdings []*holding) erro
 	return k.note(ctx, `UPDATE cleave.backups SET stanza = $1, repositories = $2 WHERE stanza <> $1 OR repositories <> $2`, []any{k.cluster.Archive.StanzaOf(k.store), keys})
 }
 
+// encrypt takes a stanza that was begun without the cipher in conf.d. pgBackRest cannot add one, so the store goes on in a new stanza.
+func (k *keeper) encrypt(ctx context.Context, plain *holding) error {
+	options, err := login(ctx, k.cluster, k.store, k.node)
+	if err != nil {
+		return err
+	}
+	slog.Info("beginning an encrypted stanza", "after", plain.stanza)
+	return options.WithCipher(plain.info.Unencrypted).With("stanza", encryptedStanza(plain.stanza)).Do(ctx, "stanza-create")
+}
+
 // unencrypted is for `cleave status` alone, since nothing has failed.
-func unencrypted(holdings []*holding) (err error) {
-	for _, held := range holdings {
-		if slices.Contains(held.info.Unencrypted, held.repo.Key) {
-			err = errors.Join(err, fmt.Errorf("%s is not encrypted, since it was begun without the cipher in conf.d; give archive.name a new value to begin an archive that is", held.place))
+func (k *keeper) unencrypted(ctx context.Context, holdings []*holding) error {
+	if len(holdings) == 0 {
+		return nil
+	}
+	if plain, followed := strings.CutSuffix(holdings[0].stanza, encryptedStanza("")); followed {
+		if info, _ := k.repo.stanza(plain).Info(ctx); len(info.Unencrypted) > 0 {
+			return fmt.Errorf("its earlier stanza %s is not encrypted, and never expires; once you need none of its restore points, remove it from the repository", plain)
 		}
 	}
-	return err
+	return nil
 }
 
 // noteTrouble leaves it for `cleave status`.

@@ -50,10 +50,24 @@ type Taker struct {
 	repo    Repository
 }
 
-// NewTaker returns one that works until stores is closed.
-func NewTaker(c *config.Cluster, stores *store.Set) (*Taker, error) {
+// newTaker returns one that works until stores is closed.
+func newTaker(c *config.Cluster, stores *store.Set) (*Taker, error) {
 	repo, err := Open(c, c.Archive.Name)
 	return &Taker{c, stores, cut.New(stores, barrier.New(stores)), repo}, err
+}
+
+// Take returns a new point once it can be restored.
+func Take(ctx context.Context, c *config.Cluster) (Point, error) {
+	stores, err := store.Inspect(c)
+	if err != nil {
+		return Point{}, err
+	}
+	defer stores.Close()
+	t, err := newTaker(c, stores)
+	if err != nil {
+		return Point{}, err
+	}
+	return t.Take(ctx)
 }
 
 // errOvertaken says that a point lies behind a gap in a store's log or a damaged backup, which a later backup has since made good.
@@ -68,7 +82,8 @@ func (t *Taker) Take(ctx context.Context) (Point, error) {
 	if err != nil {
 		t.noteFailure(ctx, err)
 	} else {
-		t.note(ctx, `UPDATE cleave.restore_points SET made = greatest(made, $1), failure = ''`, p.Time)
+		t.note(ctx, `UPDATE cleave.restore_points SET made = greatest(CASE WHEN archive IN ('', $2) THEN made END, $1), archive = $2, failure = ''`,
+			p.Time, t.repo.name)
 	}
 	return p, err
 }
@@ -77,11 +92,11 @@ func (t *Taker) noteFailure(ctx context.Context, err error) {
 	t.note(ctx, `UPDATE cleave.restore_points SET failure = $1 WHERE failure <> $1`, err.Error())
 }
 
-func (t *Taker) note(ctx context.Context, sql string, value any) {
+func (t *Taker) note(ctx context.Context, sql string, values ...any) {
 	ctx, cancel := context.WithTimeout(ctx, store.HoldLimit)
 	defer cancel()
 	if db, down := t.stores.First().Pool(ctx); down == nil {
-		_, _ = db.Exec(ctx, sql, value) // the next try notes its own
+		_, _ = db.Exec(ctx, sql, values...) // the next try notes its own
 	}
 }
 

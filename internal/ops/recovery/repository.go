@@ -3,6 +3,7 @@
 package recovery
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
@@ -148,8 +149,25 @@ func (r Repository) filesIn(ctx context.Context, repo string) (points []Point, _
 	return points, err
 }
 
-// Find takes a point's name, "latest", or a time, for which it gives the last point that is neither later nor spoiled.
-func (r Repository) Find(ctx context.Context, wanted string) (Point, error) {
+// newest returns the last point in one repository's log, if every store can be restored to it from there.
+// An external store's backups may be in any.
+func (r Repository) newest(ctx context.Context, repo int) (Point, error) {
+	points, err := r.filesIn(ctx, fmt.Sprint("--repo=", repo))
+	points = slices.DeleteFunc(points, func(p Point) bool { return p.files[0].stanza == "" })
+	if err != nil || len(points) == 0 {
+		return Point{}, cmp.Or(err, errNoLaterPoint)
+	}
+	name := func(p Point) string { return path.Base(p.files[0].args[1]) }
+	p, s := slices.MaxFunc(points, func(a, b Point) int { return strings.Compare(name(a), name(b)) }), r.survey()
+	s.only = repo
+	if err = s.read(ctx, &p); err == nil && p.Spoiled != "" {
+		err = fmt.Errorf("%w: for point %s, %s", errNoLaterPoint, p.Name, p.Spoiled)
+	}
+	return p, err
+}
+
+// find takes a point's name, "latest", or a time, for which it gives the last point that is neither later nor spoiled.
+func (r Repository) find(ctx context.Context, s *survey, wanted string) (Point, error) {
 	points, err := r.List(ctx)
 	if err != nil {
 		return Point{}, err
@@ -161,7 +179,7 @@ func (r Repository) Find(ctx context.Context, wanted string) (Point, error) {
 	for _, p := range slices.Backward(points) {
 		if wanted == p.Name || p.Spoiled == "" && (wanted == "latest" || err == nil && !p.Time.After(until)) {
 			p.Spoiled = ""
-			err := r.survey().read(ctx, &p)
+			err := s.read(ctx, &p)
 			if p.Spoiled != "" {
 				err = fmt.Errorf("point %s cannot be restored: %s", p.Name, p.Spoiled)
 			}

@@ -20,6 +20,7 @@ import (
 	"cleave/internal/node/wal"
 	"cleave/internal/pg/literal"
 	"cleave/internal/pg/pgbackrest"
+	"cleave/internal/pg/pgbin"
 	"cleave/internal/store"
 )
 
@@ -28,6 +29,7 @@ type Restorer struct {
 	Point
 	cluster *config.Cluster
 	repo    Repository
+	survey  *survey
 }
 
 // NewRestorer finds a point of the archive named from, and checks that the cluster file can take it.
@@ -39,7 +41,8 @@ func NewRestorer(ctx context.Context, c *config.Cluster, from, point string) (*R
 	if from == c.Archive.Name {
 		return nil, fmt.Errorf("the restored cluster would write over archive %s; give archive.name a new value in its cluster file", from)
 	}
-	p, err := repo.Find(ctx, point)
+	s := repo.survey()
+	p, err := repo.find(ctx, s, point)
 	if err != nil {
 		return nil, err
 	}
@@ -54,7 +57,7 @@ func NewRestorer(ctx context.Context, c *config.Cluster, from, point string) (*R
 			return nil, fmt.Errorf("%s has the moves of a later time; stop %s, and move that directory away", m.Dir, m.Name)
 		}
 	}
-	return &Restorer{p, c, repo}, nil
+	return &Restorer{p, c, repo, s}, nil
 }
 
 func isEmpty(dir string) bool {
@@ -63,7 +66,7 @@ func isEmpty(dir string) bool {
 }
 
 // Restore fills a managed store's first node, on this machine, or takes in an external store that its owner has restored.
-// It does nothing to a store that it has done before.
+// It does nothing to a store that it has done before, and that is still at the point.
 func (r *Restorer) Restore(ctx context.Context, name string) error {
 	i := slices.IndexFunc(r.Stores, func(at Place) bool { return at.Store == name })
 	if i < 0 {
@@ -71,13 +74,25 @@ func (r *Restorer) Restore(ctx context.Context, name string) error {
 	}
 	at, sc := r.Stores[i], r.cluster.Stores[slices.IndexFunc(r.cluster.Stores, func(s config.Store) bool { return s.Name == name })]
 	from := r.sources[i]
-	if from.badPages {
-		slog.Warn("the only backup that will do has pages with bad checksums, which are restored as they are", "store", name, "backup", from.label)
-	}
 	if at.External {
+		from.warn()
 		return r.takeIn(ctx, sc, at, from)
 	}
 	return r.fill(ctx, sc, at, from)
+}
+
+func (from source) warn() {
+	if from.badPages {
+		slog.Warn("the only backup that will do has pages with bad checksums, which are restored as they are", "backup", from.label, "in", from.held.place)
+	}
+}
+
+func (from source) open(ctx context.Context, at Place) postgres.Source {
+	options := from.held.info.Options
+	if from.warn(); from.badPages {
+		options = options.With("checksum-page-error", "n") // or it stops there, from 2.60
+	}
+	return postgres.Source{From: options, Repo: from.held.repo.Key, Backup: from.label, Spares: from.files(ctx, at)}
 }
 
 // files gives those that recovery takes before the archive's. Nodes want a history that begins with the first timeline, so one stands
@@ -114,6 +129,9 @@ func (r *Restorer) fill(ctx context.Context, sc config.Store, at Place, from sou
 			return fmt.Errorf("%s is not empty; stop %s, and move that directory away", data, n.Name)
 		}
 	}
+	if err := pgbin.MayOwn(sc.Nodes[0].Dir); err != nil {
+		return err
+	}
 	stanza := r.cluster.Archive.StanzaOf(sc)
 	if info, err := r.repo.stanza(stanza).Info(ctx); err != nil {
 		return err
@@ -125,12 +143,16 @@ func (r *Restorer) fill(ctx context.Context, sc config.Store, at Place, from sou
 		return err
 	}
 	defer server.Close()
-	options := from.held.info.Options
-	if from.badPages {
-		options = options.With("checksum-page-error", "n") // or it stops there, from 2.60
+	instead := func(damage error) (postgres.Source, error) {
+		slog.Warn("a backup is damaged", "backup", from.label, "in", from.held.place, "error", damage)
+		from.held.damaged[from.label] = true
+		if from, err = r.survey.listedSource(ctx, at, r.Time); err != nil {
+			return postgres.Source{}, errors.Join(damage, err)
+		}
+		return from.open(ctx, at), nil
 	}
 	return server.Restore(ctx, postgres.Recovery{
-		From: options, Repo: from.held.repo.Key, Backup: from.label, Spares: from.files(ctx, at),
+		Source: from.open(ctx, at), Instead: instead,
 		Point: r.label(), Timeline: at.Position.Timeline, Name: r.incarnation(),
 		Then: fmt.Sprintf("SET session_replication_role = replica; %s; ALTER ROLE %s PASSWORD %s", r.adoptSQL(), config.SystemUser, literal.Text(r.cluster.Secret.Password())),
 	})
@@ -139,6 +161,9 @@ func (r *Restorer) fill(ctx context.Context, sc config.Store, at Place, from sou
 // lastRecoverySQL says which restore has taken a server in, and why each of its timelines began.
 const lastRecoverySQL = `SELECT restored, coalesce(pg_read_file('pg_wal/' || left(pg_walfile_name(pg_current_wal_lsn()), 8) || '.history', 0, 1 << 20, true), '')
 	FROM cleave.restore_points FOR UPDATE`
+
+// untouchedSQL says which restore has taken a server in, if no transaction has written there since.
+const untouchedSQL = `SELECT coalesce(max(restored), '') FROM cleave.restore_points p, cleave.meta m WHERE p.xmin = m.xmin AND age(p.xmin) = 1`
 
 func (r *Restorer) takeIn(ctx context.Context, sc config.Store, at Place, from source) error {
 	timeline := "current" // PostgreSQL takes a number only with that timeline's history
@@ -159,10 +184,15 @@ func (r *Restorer) takeIn(ctx context.Context, sc config.Store, at Place, from s
 		return errors.Join(err, advice)
 	}
 	defer conn.Close(ctx)
+	var restored, history string
+	if err := conn.QueryRow(ctx, untouchedSQL).Scan(&restored); err != nil || restored == r.incarnation() {
+		return err
+	}
 	return pgx.BeginFunc(ctx, conn, func(tx pgx.Tx) error {
-		var restored, history string
-		if err := tx.QueryRow(ctx, lastRecoverySQL).Scan(&restored, &history); err != nil || restored == r.incarnation() {
+		if err := tx.QueryRow(ctx, lastRecoverySQL).Scan(&restored, &history); err != nil {
 			return err
+		} else if restored == r.incarnation() {
+			return fmt.Errorf("it is external, and has been written to since it was taken in; to have it at the point again, %w", advice)
 		}
 		if !strings.HasSuffix(strings.TrimSpace(history), `"`+r.label()+`"`) || strings.Contains(restored, r.Name) {
 			return fmt.Errorf("it is external, and is not fresh from this restore point; %w", advice)

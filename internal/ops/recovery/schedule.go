@@ -40,7 +40,7 @@ func KeepPoints(ctx context.Context, c *config.Cluster) {
 		return // and so does the process
 	}
 	defer stores.Close()
-	t, _ := NewTaker(c, stores)
+	t, _ := newTaker(c, stores)
 	repeat(ctx, "take a restore point", func() error {
 		db, err := stores.First().Pool(ctx)
 		if err != nil {
@@ -49,7 +49,8 @@ func KeepPoints(ctx context.Context, c *config.Cluster) {
 		var due bool
 		var made float64
 		err = db.QueryRow(ctx, `WITH turn AS (UPDATE cleave.restore_points SET tried = now() WHERE tried NOT BETWEEN now() - $1::interval AND now() + $1 RETURNING 1)
-			SELECT EXISTS (TABLE turn), coalesce(extract(epoch FROM made), 0) FROM cleave.restore_points`, c.Archive.PointInterval()).Scan(&due, &made)
+			SELECT EXISTS (TABLE turn), coalesce(CASE WHEN archive IN ('', $2) THEN extract(epoch FROM made) END, 0) FROM cleave.restore_points`,
+			c.Archive.PointInterval(), c.Archive.Name).Scan(&due, &made)
 		if err != nil {
 			return err
 		}

@@ -6,6 +6,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"log/slog"
 	"slices"
 	"time"
 
@@ -18,10 +19,12 @@ type survey struct {
 	repo     Repository
 	stanzas  map[string]pgbackrest.Stanza
 	holdings map[string][]*holding
+	relisted map[string]bool // the stanzas whose lists have been compared with their folders
+	only     int             // if set, the repository that must have each managed store
 }
 
 func (r Repository) survey() *survey {
-	return &survey{r, map[string]pgbackrest.Stanza{}, map[string][]*holding{}}
+	return &survey{r, map[string]pgbackrest.Stanza{}, map[string][]*holding{}, map[string]bool{}, 0}
 }
 
 // read fills a point in, with the backups that restore it or the reason why none does.
@@ -78,8 +81,30 @@ func (s *survey) info(ctx context.Context, stanza string) (info pgbackrest.Stanz
 	return info, err
 }
 
-// sourceFor takes the first repository that will do, and one whose backup has no bad pages if it can.
-func (s *survey) sourceFor(ctx context.Context, at Place, taken time.Time) (found source, err error) {
+// sourceFor looks for a backup that pgBackRest's list lacks before it gives a place up.
+func (s *survey) sourceFor(ctx context.Context, at Place, taken time.Time) (source, error) {
+	found, lack := s.listedSource(ctx, at, taken)
+	if !errors.Is(lack, errLacks) || at.External || s.only != 0 || s.relisted[at.Stanza] {
+		return found, lack
+	}
+	s.relisted[at.Stanza] = true
+	info := s.stanzas[at.Stanza]
+	for _, repo := range info.Readable() {
+		label, err := info.Unlisted(ctx, at.Stanza, repo.Key)
+		if err == nil && label != "" {
+			err = info.In(repo.Key).Relist(ctx, label)
+			delete(s.stanzas, at.Stanza)
+			clear(s.holdings)
+		}
+		if err != nil {
+			slog.Warn("cannot mend pgBackRest's list of backups", "stanza", at.Stanza, "error", err)
+		}
+	}
+	return s.listedSource(ctx, at, taken)
+}
+
+// listedSource takes the first repository that will do, and one whose backup has no bad pages if it can.
+func (s *survey) listedSource(ctx context.Context, at Place, taken time.Time) (found source, err error) {
 	info, err := s.info(ctx, at.Stanza)
 	if err != nil {
 		return found, err
@@ -92,6 +117,9 @@ func (s *survey) sourceFor(ctx context.Context, at Place, taken time.Time) (foun
 		s.holdings[key] = holdingsOf(at.Stanza, info, at.System)
 	}
 	for _, held := range s.holdings[key] {
+		if s.only != 0 && s.only != held.repo.Key && !at.External {
+			continue
+		}
 		switch from, failed := held.sourceFor(ctx, at); {
 		case failed == nil && !from.badPages:
 			return from, nil
@@ -104,7 +132,7 @@ func (s *survey) sourceFor(ctx context.Context, at Place, taken time.Time) (foun
 	if found.held != nil {
 		return found, nil
 	}
-	return found, err
+	return found, cmp.Or(err, fmt.Errorf("%w stanza %s in repository %d", errLacks, at.Stanza, s.only))
 }
 
 // complete adds what store format 6 did not record.

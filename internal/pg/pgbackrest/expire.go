@@ -10,7 +10,7 @@ import (
 
 // The lines of a dry run of `expire` that say what it would remove. One that is not understood leaves its files where they are.
 var (
-	expiredBackup   = regexp.MustCompile(`(?m)repo\d+: remove expired backup (\d{8}-\d{6}F(?:_\d{8}-\d{6}[DI])?)$`)
+	expiredBackup   = regexp.MustCompile(`(?m)repo\d+: remove expired backup (` + labelPattern + `)$`)
 	expiredManifest = regexp.MustCompile(`(?m)repo\d+: remove expired history backup manifest ((\d{4})\d{4}-[\w.-]+)$`)
 	expiredArchive  = regexp.MustCompile(`(?m)repo\d+: remove archive path .*/([\d.]+-\d+)$`)
 	expiredHistory  = regexp.MustCompile(`(?m)repo\d+: ([\d.]+-\d+) remove history file ([0-9A-F]{8}\.history)$`)
@@ -27,11 +27,41 @@ func (r retained) has(name string) bool {
 	return name >= r.start[:len(name)] && (r.stop == "" || name <= r.stop[:len(name)])
 }
 
-// Expired returns the paths that `expire` would now remove from the options' repository, backups first. It changes nothing.
-func (o Options) Expired(ctx context.Context, stanza string, args ...string) ([]string, error) {
-	log, err := o.Run(ctx, slices.Concat([]string{"expire", "--dry-run", "--log-level-console=detail"}, args)...)
+// An Expiry is what `expire` would remove from one repository.
+type Expiry struct {
+	Backups []string // their labels
+
+	stanza   string
+	others   []string          // paths
+	keptFrom map[string]string // see KeptFrom
+}
+
+// Paths has the backups first, and the manifest first in each, so that half of one is never listed.
+func (e Expiry) Paths() (paths []string) {
+	for _, label := range e.Backups {
+		paths = append(paths, path.Join("backup", e.stanza, label, manifestFile), path.Join("backup", e.stanza, label))
+	}
+	return append(paths, e.others...)
+}
+
+// KeptFrom returns the segment from which all stays of the log in a folder, or "" if none goes.
+func (e Expiry) KeptFrom(folder string) string { return e.keptFrom[folder] }
+
+var logName = regexp.MustCompile(`^(?:[0-9A-F]{24}|[0-9A-F]{16}$)`)
+
+// TakesLogFrom says whether a segment goes, or a later one, of any database.
+func (e Expiry) TakesLogFrom(segment string) bool {
+	return slices.ContainsFunc(e.others, func(file string) bool {
+		name := logName.FindString(path.Base(file))
+		return name != "" && name >= segment[:min(len(name), len(segment))] || path.Dir(file) == path.Join("archive", e.stanza)
+	})
+}
+
+// Expired asks what `expire` would now remove from the options' repository. It changes nothing, and names a running backup too.
+func (o Options) Expired(ctx context.Context, stanza string, args ...string) (Expiry, error) {
+	log, err := o.runUnlocked(ctx, slices.Concat([]string{"expire", "--dry-run", "--log-level-console=detail"}, args)...)
 	if err != nil {
-		return nil, err
+		return Expiry{}, err
 	}
 	return parseExpired(stanza, string(log), func(folder, filter string) ([]string, error) {
 		out, err := o.Run(ctx, "repo-ls", "--filter="+filter, folder)
@@ -39,11 +69,13 @@ func (o Options) Expired(ctx context.Context, stanza string, args ...string) ([]
 	})
 }
 
-func parseExpired(stanza, log string, list func(folder, filter string) ([]string, error)) (paths []string, _ error) {
+func parseExpired(stanza, log string, list func(folder, filter string) ([]string, error)) (Expiry, error) {
+	e := Expiry{stanza: stanza, keptFrom: map[string]string{}}
 	backups, archives := path.Join("backup", stanza), path.Join("archive", stanza)
 	for _, m := range expiredBackup.FindAllStringSubmatch(log, -1) {
-		paths = append(paths, path.Join(backups, m[1], manifestFile), path.Join(backups, m[1])) // so that half of one is never listed
+		e.Backups = append(e.Backups, m[1])
 	}
+	var paths []string
 	for _, m := range expiredManifest.FindAllStringSubmatch(log, -1) {
 		paths = append(paths, path.Join(backups, "backup.history", m[2], m[1]))
 	}
@@ -53,18 +85,22 @@ func parseExpired(stanza, log string, list func(folder, filter string) ([]string
 	ranges := map[string][]retained{}
 	for _, m := range retainedLog.FindAllStringSubmatch(log, -1) {
 		ranges[m[1]] = append(ranges[m[1]], retained{m[2], m[3]})
+		if m[3] == "" {
+			e.keptFrom[path.Join(archives, m[1])] = m[2]
+		}
 	}
 	for id, kept := range ranges {
 		outside, err := logOutside(path.Join(archives, id), kept, list)
 		if err != nil {
-			return nil, err
+			return e, err
 		}
 		paths = append(paths, outside...)
 	}
 	for _, m := range expiredHistory.FindAllStringSubmatch(log, -1) {
 		paths = append(paths, path.Join(archives, m[1], m[2]))
 	}
-	return paths, nil
+	e.others = paths
+	return e, nil
 }
 
 // logOutside goes by the ranges that are kept, since the dry run names only the last of several folders that it would remove.

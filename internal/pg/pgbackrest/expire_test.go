@@ -22,7 +22,7 @@ P00   INFO: [DRY-RUN] repo1: remove expired history backup manifest 20260101-000
 		"archive/s/15-2/0000000200000002": {"000000020000000200000004-a", "000000020000000200000005-b", "000000020000000200000006-c", "000000020000000200000007.point"},
 		"archive/s/15-2/0000000200000004": {"000000020000000400000001-d", "000000020000000400000002-e", "000000020000000400000003-f"},
 	}
-	paths, err := parseExpired("s", log, func(folder, _ string) ([]string, error) {
+	plan, err := parseExpired("s", log, func(folder, _ string) ([]string, error) {
 		require.Contains(t, folders, folder, "no later folder is read, and no archive whose last range is unknown")
 		return folders[folder], nil
 	})
@@ -35,5 +35,6 @@ P00   INFO: [DRY-RUN] repo1: remove expired history backup manifest 20260101-000
 		"archive/s/15-2/0000000200000002/000000020000000200000004-a", "archive/s/15-2/0000000200000002/000000020000000200000007.point",
 		"archive/s/15-2/0000000200000003", "archive/s/15-2/0000000200000004/000000020000000400000001-d",
 		"archive/s/15-2/00000001.history",
-	}, paths)
+	}, plan.Paths())
+	require.Equal(t, "000000020000000400000002", plan.KeptFrom("archive/s/15-2"))
 }

@@ -63,7 +63,8 @@ type Backup struct {
 	Type     string   `json:"type"`
 	Error    bool     `json:"error"` // it has pages with bad checksums
 	Archive  struct {
-		Stop string `json:"stop"`
+		Start string `json:"start"`
+		Stop  string `json:"stop"`
 	} `json:"archive"`
 	LSN struct {
 		Start string `json:"start"`
@@ -75,7 +76,7 @@ type Backup struct {
 }
 
 // Info describes the stanza of the options, if any repository can be read. One that does not exist is empty.
-// Before store format 11 conf.d was not read, so a stanza may lack the cipher that it sets. pgBackRest cannot add one, so such a stanza goes on without.
+// Before store format 11 conf.d was not read, so a stanza may lack the cipher that it sets. pgBackRest cannot add one, so such a stanza is opened without.
 func (o Options) Info(ctx context.Context) (Stanza, error) {
 	s, err := o.info(ctx)
 	if !slices.ContainsFunc(s.Repos, Repo.undeciphered) {
@@ -111,6 +112,9 @@ func (o Options) info(ctx context.Context) (Stanza, error) {
 	}
 	return stanzas[0], err
 }
+
+// In returns the options that open it in one repository.
+func (s Stanza) In(repo int) Options { return s.Options.With("repo", fmt.Sprint(repo)) }
 
 // Readable returns the repositories that the description covers.
 func (s Stanza) Readable() []Repo { return slices.DeleteFunc(slices.Clone(s.Repos), Repo.unreadable) }

@@ -15,11 +15,20 @@ import (
 
 const manifestFile = "backup.manifest"
 
-// Garbled says whether a command has failed because it could not decrypt a file.
-func Garbled(err error) bool {
-	const cryptoError = 95
+// Some of pgBackRest's exit codes.
+const checksumError, formatError, fileReadError, fileMissingError, cryptoError = 26, 29, 42, 55, 95
+
+func exitsWith(err error, codes ...int) bool {
 	exit, ok := errors.AsType[*exec.ExitError](err)
-	return ok && exit.ExitCode() == cryptoError
+	return ok && slices.Contains(codes, exit.ExitCode())
+}
+
+// Garbled says whether a command has failed because it could not decrypt a file.
+func Garbled(err error) bool { return exitsWith(err, cryptoError) }
+
+// Damaged says whether a command has failed because a file in the repository is not as it was written.
+func Damaged(err error) bool {
+	return exitsWith(err, checksumError, formatError, fileReadError, fileMissingError, cryptoError)
 }
 
 // MissingFile returns a file that the restore of a backup would read, and that is gone or cut short in the options' repository.

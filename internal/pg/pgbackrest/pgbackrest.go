@@ -2,6 +2,7 @@
 package pgbackrest
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"log/slog"
@@ -50,6 +51,14 @@ func (o Options) WithoutCipher(repos []int) Options {
 	return o
 }
 
+// WithCipher undoes WithoutCipher.
+func (o Options) WithCipher(repos []int) Options {
+	for _, key := range repos {
+		o = o.without(fmt.Sprintf("repo%d-cipher-type", key))
+	}
+	return o
+}
+
 // Command prepares a run that ends with the caller.
 func (o Options) Command(ctx context.Context, args ...string) *exec.Cmd {
 	cmd := pgbin.Dir("").Command(ctx, "pgbackrest", args...)
@@ -68,6 +77,19 @@ func Redirects(variable string) bool {
 func (o Options) Run(ctx context.Context, args ...string) ([]byte, error) {
 	out, _, err := o.run(ctx, args)
 	return out, err
+}
+
+// runUnlocked is Run with a lock of its own, unless the options have a node's.
+func (o Options) runUnlocked(ctx context.Context, args ...string) ([]byte, error) {
+	dir, err := os.MkdirTemp("", "cleave-lock-")
+	if err != nil {
+		return nil, err
+	}
+	defer os.RemoveAll(dir)
+	if err := pgbin.Own(dir); err != nil {
+		return nil, err
+	}
+	return append(Options{}.With("lock-path", dir), o...).Run(ctx, args...)
 }
 
 // Do runs a command that has no output, and logs its warnings.
@@ -90,12 +112,21 @@ func (o Options) run(ctx context.Context, args []string) (out []byte, complaint 
 	return out, complaint, nil
 }
 
-var turnedOff = regexp.MustCompile(`(?m)^current: (false|n)\b`)
+var currentSetting = regexp.MustCompile(`(?m)^(?:current|default): (.*)$`)
+
+// setting returns the value that an option has for a command.
+func (o Options) setting(ctx context.Context, command, option string) (string, error) {
+	help, err := o.Run(ctx, "help", command, option)
+	if m := currentSetting.FindSubmatch(help); m != nil {
+		return string(m[1]), nil
+	}
+	return "", cmp.Or(err, fmt.Errorf("pgbackrest help does not say what %s is", option))
+}
 
 // ExpiresAfterBackup says whether the configuration leaves expire-auto on.
 func (o Options) ExpiresAfterBackup(ctx context.Context) (bool, error) {
-	help, err := o.Run(ctx, "help", "backup", "expire-auto")
-	return err == nil && !turnedOff.Match(help), err
+	value, err := o.setting(ctx, "backup", "expire-auto")
+	return value == "y" || value == "true", err
 }
 
 // Shell spells the program as a shell's command.

@@ -57,6 +57,18 @@ func Own(path string) error {
 	return nil
 }
 
+// MayOwn fails if root would take a directory, or the nearest one around it, from the user that a service runs as.
+func MayOwn(dir string) error {
+	var stat syscall.Stat_t
+	for syscall.Stat(dir, &stat) != nil && dir != filepath.Dir(dir) {
+		dir = filepath.Dir(dir)
+	}
+	if c := credential(); c != nil && stat.Uid != 0 && stat.Uid != c.Uid {
+		return fmt.Errorf("%s belongs to user %d, who could not use what root writes there; run this with `sudo -u '#%[2]d'`", dir, stat.Uid)
+	}
+	return nil
+}
+
 // credential is nil unless the caller is root, which PostgreSQL refuses to run as.
 func credential() *syscall.Credential {
 	if os.Geteuid() != 0 {

@@ -3,7 +3,8 @@ CREATE TABLE cleave.restore_points (
     tried    timestamptz NOT NULL DEFAULT '-infinity', -- whoever raises it takes the next
     made     timestamptz,                              -- the moment of the last that can be restored
     failure  text        NOT NULL DEFAULT '',          -- of the last try
-    restored text        NOT NULL DEFAULT ''           -- the restore that this store comes from
+    restored text        NOT NULL DEFAULT '',          -- the restore that this store comes from
+    archive  text        NOT NULL DEFAULT ''           -- that has the last point; format 11 did not say
 );
 INSERT INTO cleave.restore_points DEFAULT VALUES;
 

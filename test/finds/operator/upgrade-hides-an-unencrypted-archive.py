@@ -1,7 +1,8 @@
 #!/usr/bin/python3
-"""The release of store format 10 ignored a cipher in conf.d, and wrote its archive without. Today's program must go on with that archive, say that it is not encrypted,
-and restore that release's point and its own. The restored cluster's new archive must be encrypted."""
+"""The release of store format 10 ignored a cipher in conf.d, and wrote its archive without. Today's program must encrypt all that it adds, say that the rest is not encrypted,
+and restore that release's point and its own, which must outlast the earlier files. The restored cluster's new archive must be encrypted."""
 import os
+import shutil
 
 from archive_kit import listed, repository, restore, start_archive, try_point, until
 
@@ -32,10 +33,16 @@ with repository() as conf, cluster("shared", nodes=1, routers=1) as c:
     if old not in (got := c("restore-point", "list", check=False)).stdout:
         verdict(False, f"expected the point {old} in the list, got {got.stdout + got.stderr!r}")
     c("dev", "up", "--dir", c.dir)
+    until(lambda: len(list(conf.parent.glob("files/backup/*/latest"))) > 1, 90, must=False)
+    before = set(conf.parent.glob("files/*/*/*/*/*"))
     new = point_with(2)
+    added = {file.read_bytes()[:8] for file in set(conf.parent.glob("files/archive/*/*/*/*")) - before if file.suffix != ".tmp"}
     warned = until(lambda: any("not encrypted" in w for w in c.status()["warnings"]), 90, must=False)
-    got = [{old, new} <= set(listed(c)), warned, rows_at(old, "first"), rows_at(new, "second")]
+    got = [{old, new} <= set(listed(c)), warned, added, rows_at(old, "first")]
+    for folder in conf.parent.glob("files/*/live-shared"):
+        shutil.rmtree(folder)
+    got.append(rows_at(new, "second"))
     until(lambda: try_point(c), 120)
     got.append((conf.parent / "files/backup/second-shared/backup.info").read_bytes()[:8])
-    expected = [True, True, [(1,)], [(1,), (2,)], b"Salted__"]
+    expected = [True, True, {b"Salted__"}, [(1,)], [(1,), (2,)], b"Salted__"]
     verdict(got == expected, f"expected {expected}, got {got}")

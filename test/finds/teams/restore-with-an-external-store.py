@@ -49,4 +49,9 @@ with repository() as conf, cluster("shared", nodes=1, routers=1) as c, plain(set
         c("restore", "--from", "live", "--to", point)
         c("dev", "up", "--dir", c.dir)
         expect("both stores", [(1,)], answer(connect(dsn), "SELECT n FROM here JOIN there USING (n)"))
+        connect(dsn).execute("DELETE FROM there")
+        c("dev", "down", "--dir", c.dir)
+        for member in (c.dir / "data").iterdir():
+            shutil.rmtree(member)
+        expect("one that has run since is not called restored", True, "has been written to" in c("restore", "outside", "--from", "live", "--to", point, check=False).stderr)
         finish()

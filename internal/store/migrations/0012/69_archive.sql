@@ -1,0 +1,1 @@
+ALTER TABLE cleave.restore_points ADD archive text NOT NULL DEFAULT '';
