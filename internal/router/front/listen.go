@@ -97,8 +97,9 @@ func (m *mailbox) rouse() (woken bool) {
 }
 
 // awaitClient waits for a message between transactions, and meanwhile passes notifications on.
+// As in PostgreSQL, those that were committed before the message go ahead of its answer.
 func (s *session) awaitClient() error {
-	for {
+	for caughtUp := len(s.Channels) == 0; ; {
 		pending, err := s.mail.collect()
 		for _, n := range pending {
 			channel, _ := wire.Encode(n.Channel, s.Env.Encoding) // the client named it
@@ -120,7 +121,12 @@ func (s *session) awaitClient() error {
 			}
 			continue
 		}
-		if _, _, err := s.in.Peek(); !s.mail.rouse() || err == nil {
+		kind, _, err := s.in.Peek()
+		switch woken := s.mail.rouse(); {
+		case err == nil && !caughtUp && kind != 'X':
+			s.Hub.CatchUp(s.Life)
+			caughtUp = true
+		case err == nil || !woken:
 			return err
 		}
 	}

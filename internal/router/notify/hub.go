@@ -39,6 +39,7 @@ type Hub struct {
 	feeds     map[*store.Store]*feed
 	spare     map[*store.Store]bool // not in use when last asked, so listeners have not waited for them
 	round     int
+	awaited   chan struct{} // closed after the next round, if anyone waits for that
 }
 
 type feed struct {

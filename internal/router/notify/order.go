@@ -99,7 +99,8 @@ func (h *Hub) merge(ctx context.Context) {
 		}
 		h.mu.Lock()
 		h.round++
-		began, asked := time.Now(), h.askFeeds()
+		began, asked, awaited := time.Now(), h.askFeeds(), h.awaited
+		h.awaited = nil
 		h.mu.Unlock()
 		for limit := time.After(patience); !h.deliverOnceFlushed(asked, began); {
 			select {
@@ -108,10 +109,45 @@ func (h *Hub) merge(ctx context.Context) {
 				asked = nil
 			}
 		}
+		if awaited != nil {
+			close(awaited)
+		}
 	}
 }
 
-// askFeeds has the stores flushed if there are several, and returns those that are worth waiting for.
+// CatchUp returns once the listeners have been given what was committed before the call, in every store that answers.
+// One round fetches that, and the next passes on whatever had no stamp.
+func (h *Hub) CatchUp(ctx context.Context) {
+	if h.awaitRound(ctx) {
+		h.awaitRound(ctx)
+	}
+}
+
+// awaitRound says whether any notification is left for the next.
+func (h *Hub) awaitRound(ctx context.Context) bool {
+	h.mu.Lock()
+	if h.awaited == nil {
+		h.awaited = make(chan struct{})
+	}
+	awaited := h.awaited
+	h.mu.Unlock()
+	signal(h.news)
+	select {
+	case <-awaited:
+	case <-ctx.Done():
+		return false
+	}
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	for _, f := range h.feeds {
+		if len(f.heard) > 0 {
+			return true
+		}
+	}
+	return false
+}
+
+// askFeeds has the stores flushed if there are several or the round is awaited, and returns those that are worth waiting for.
 func (h *Hub) askFeeds() (asked []*feed) {
 	var used []*feed
 	for s, f := range h.feeds {
@@ -120,7 +156,7 @@ func (h *Hub) askFeeds() (asked []*feed) {
 		}
 	}
 	for _, f := range used {
-		if len(used) > 1 && f.flushed == f.asked {
+		if (len(used) > 1 || h.awaited != nil) && f.flushed == f.asked {
 			f.asked, asked = h.round, append(asked, f)
 			f.wake()
 		}
