@@ -43,9 +43,11 @@ func Upgrade(ctx context.Context, stores *store.Set) error {
 func reach(context.Context, *store.Primary) error { return nil }
 
 // shutOutMovers ends every stream's term, and lets no older mover begin one. So only one version ever reads an outbox or writes a copy.
+// The error is one that a mover waits out. For a plain violation it would undo its move.
 func shutOutMovers(ctx context.Context, p *store.Primary) error {
 	constrain := fmt.Sprintf(`ALTER TABLE cleave.streams DROP CONSTRAINT IF EXISTS restart_the_older_movers, ADD CONSTRAINT restart_the_older_movers
-		CHECK (concat(current_setting('cleave.format', true)) = '%d') NOT VALID`, format.Present)
+		CHECK (CASE WHEN current_setting('cleave.format', true) = '%d' THEN true
+			ELSE cleave.doom('40001', 'the stores are being upgraded: restart_the_older_movers', 'Start each mover with the new version.') IS NULL END) NOT VALID`, format.Present)
 	return fence.Gently(ctx, p.Pool, "shut out older movers", func(tx pgx.Tx) error {
 		_, err := tx.Exec(ctx, `SELECT cleave.run_own_ddl($1)`, constrain)
 		if err == nil {
@@ -90,16 +92,20 @@ func admit(ctx context.Context, p *store.Primary) error {
 	return err
 }
 
-// silence is how long no older process must have renewed. An idle router does so every 3 s.
-const silence = 10 * time.Second
+const (
+	// silence is how long no older process must have renewed. An idle router does so every 3 s.
+	silence = 10 * time.Second
+	// longestGap is a little more than an idle coordinator has between two grants. A longer one is an outage, which says nothing about the others.
+	longestGap = 5 * time.Second
+)
 
 // Finisher ends an upgrade once the older processes have gone. One that was only paused or cut off is refused from then on.
 type Finisher struct {
 	Stores *store.Set
 
-	renewal int64
-	leases  time.Time // when this process's present run of them began; an outage says nothing about the others
-	heard   time.Time
+	renewal       int64
+	primary       *store.Primary
+	heard, looked time.Time
 }
 
 // Step takes a grant on the first store, where every process renews.
@@ -112,13 +118,13 @@ func (f *Finisher) Step(ctx context.Context, g *store.Grant) error {
 	if err := g.Pool.QueryRow(ctx, `SELECT last_value FROM cleave.last_older_renewal`).Scan(&renewal); err != nil {
 		return err
 	}
-	if renewal != f.renewal || !g.Since.Equal(f.leases) {
-		f.renewal, f.leases, f.heard = renewal, g.Since, time.Now()
+	if renewal != f.renewal || g.Primary != f.primary || time.Since(f.looked) > longestGap {
+		f.renewal, f.primary, f.heard = renewal, g.Primary, time.Now()
 	}
-	if time.Since(f.heard) < silence {
+	if f.looked = time.Now(); time.Since(f.heard) < silence {
 		return nil
 	}
-	f.leases = time.Time{} // after a failure, listen again
+	f.primary = nil // after a failure, listen again
 	if err := f.each(ctx, `UPDATE cleave.meta SET format = (SELECT format FROM cleave.upgrade)`); err != nil {
 		return err
 	}

@@ -1,5 +1,4 @@
 #!/usr/bin/python3
-# Expected to fail.
 # Judges time.
 """While a store is down, two more statements get no answer for a row that it has left in doubt in a healthy store: an update by key that is
 a whole transaction, and a lock by key of a hot row's holder, which keeps its hot row meanwhile. d156896f gave both 40001 at once. Breaks T11.

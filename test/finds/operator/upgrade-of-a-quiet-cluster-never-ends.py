@@ -1,5 +1,4 @@
 #!/usr/bin/python3
-# Expected to fail.
 """Every router, coordinator and mover has been restarted with the new version, and no client has sent anything since. The upgrade does not end:
 `cleave status` goes on warning, and an older process would still be admitted. CONTROL=1 keeps a client busy, and it then ends after 10 s.
 

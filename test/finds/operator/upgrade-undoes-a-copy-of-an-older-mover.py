@@ -1,5 +1,4 @@
 #!/usr/bin/python3
-# Expected to fail.
 """The new version is installed, and a router restarts with it before the movers have, as after a crash. It upgrades the stores. Five seconds later
 the older mover undoes the move whose first copy is under way, and throws that copy away, however many hours it has had. CONTROL=1 restarts the movers first.
 
