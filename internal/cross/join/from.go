@@ -7,6 +7,7 @@ import (
 
 	pg "github.com/pganalyze/pg_query_go/v6"
 
+	"cleave/internal/base/stack"
 	"cleave/internal/pg/unsupported"
 	"cleave/internal/pg/wire"
 	"cleave/internal/sql/analyze"
@@ -241,6 +242,8 @@ func (c *compiler) inline(s *scope, node *pg.Node, view *catalog.Relation, reads
 	query, err := c.viewQuery(view)
 	if slices.Contains(s.views, view) {
 		err = refusal(unsupported.Syntax, hintOneStore, "view %s is defined in terms of itself", view)
+	} else if stack.IsDeep() {
+		err = analyze.ErrStackDepth
 	}
 	if err != nil {
 		c.fail(err)

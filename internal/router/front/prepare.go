@@ -88,7 +88,7 @@ func (s *session) expandExecute(r *state.Request) error {
 			return err
 		}
 	}
-	return sqlstate.Errorf(sqlstate.TooComplex, "stack depth limit exceeded")
+	return analyze.ErrStackDepth
 }
 
 func (s *session) expandOnce(r *state.Request) error {

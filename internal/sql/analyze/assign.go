@@ -20,15 +20,18 @@ type Assignment struct {
 
 // AssignmentsIn returns those of a text of code, and some that only look so. It goes by tokens, since any string there
 // may be a piece of dynamic SQL, which no parser takes.
-func AssignmentsIn(text string) []Assignment { return assignmentsIn(text, nil, ";", false) }
+func AssignmentsIn(text string) []Assignment { return assignmentsIn(text, nil, ";", false, 0) }
 
 // OwnAssignments does the same for a client's statement.
 func OwnAssignments(sql string, params [][]byte) []Assignment {
-	return assignmentsIn(sql, params, ";", isSelectList(sql))
+	return assignmentsIn(sql, params, ";", isSelectList(sql), 0)
 }
 
 // maxBadTokens bounds the work, since each may take a look at all the rest.
 const maxBadTokens = 100
+
+// maxQuoting is how far code is followed into strings within strings. Each level reads, and may copy, all that it holds.
+const maxQuoting = 16
 
 var (
 	beforeCommand = []string{";", "begin", "then", "else", "loop"}
@@ -38,15 +41,18 @@ var (
 	unescape      = strings.NewReplacer(`''`, `'`, `\'`, `'`, `\n`, "\n", `\t`, " ")
 )
 
-func assignmentsIn(text string, params [][]byte, previous string, listed bool) (all []Assignment) {
+func assignmentsIn(text string, params [][]byte, previous string, listed bool, quoting int) (all []Assignment) {
+	anything := Assignment{Name: catalog.AnySetting, Local: true, Lasting: true}
 	if !strings.Contains(strings.ToLower(text), "set") {
 		return nil
+	} else if quoting > maxQuoting {
+		return []Assignment{anything}
 	}
 	depth, bad, updating := 0, 0, false
 	for t := next(text, 0); t.kind != endToken; t = next(text, t.end) {
 		if t.kind == badToken { // as where a piece ends within quotes
 			if bad++; bad > maxBadTokens {
-				return append(all, Assignment{Name: catalog.AnySetting, Local: true, Lasting: true})
+				return append(all, anything)
 			}
 			t.end, previous = t.start+1, ";"
 			continue
@@ -58,7 +64,7 @@ func assignmentsIn(text string, params [][]byte, previous string, listed bool) (
 			if updating && previous == "|" {
 				before = "update"
 			}
-			all = append(all, assignmentsIn(inner, nil, before, false)...)
+			all = append(all, assignmentsIn(inner, nil, before, false, quoting+1)...)
 			if updating = openUpdate.MatchString(inner) || updating && !strings.Contains(inner, ";"); word[0] == '\'' {
 				word = ";" // in another language, an apostrophe can turn the strings inside out
 			}

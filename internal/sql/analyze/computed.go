@@ -34,6 +34,7 @@ type tracer struct {
 	cache  *Cache
 	query  *pg.Node // whose columns an expression may use; nil if that is not known
 	traced map[trace]bool
+	depth  int // a chain of variables can be as long as its function
 }
 
 type trace struct {
@@ -83,6 +84,9 @@ func (t tracer) all(want demand, values ...*pg.Node) bool {
 func (t tracer) meets(value *pg.Node, want demand) bool {
 	if value == nil || t.traced[trace{value, want}] {
 		return true
+	}
+	if t.depth++; t.depth > maxDepth {
+		return false
 	}
 	t.traced[trace{value, want}] = true
 	switch n := Unwrap(value).(type) {

@@ -5,9 +5,11 @@ import (
 	"sync"
 
 	pg "github.com/pganalyze/pg_query_go/v6"
+	"google.golang.org/protobuf/encoding/protowire"
 	"google.golang.org/protobuf/proto"
 	"google.golang.org/protobuf/reflect/protoreflect"
 
+	"cleave/internal/pg/sqlstate"
 	"cleave/internal/pg/unsupported"
 )
 
@@ -27,6 +29,9 @@ var grammar = sync.OnceValue(func() int32 {
 // Print turns a tree into SQL. It reads the text back, so that a fault in the printer cannot change what
 // a statement means.
 func Print(tree *pg.Node) (string, error) {
+	if isDeeper(tree, protowire.DefaultRecursionLimit) { // the printer recurses on the C stack, and no such tree could be read back
+		return "", ErrStackDepth
+	}
 	tree = proto.CloneOf(tree)
 	options := takeCopyOptions(tree.GetCopyStmt())
 	sql, err := pg.Deparse(&pg.ParseResult{Version: grammar(), Stmts: []*pg.RawStmt{{Stmt: bracketed(tree)}}})
@@ -39,6 +44,15 @@ func Print(tree *pg.Node) (string, error) {
 		return "", errPrint("the parser does not read it back as it was")
 	}
 	return sql + options, nil
+}
+
+// ErrStackDepth is PostgreSQL's error for what is nested too deeply.
+var ErrStackDepth = sqlstate.Errorf(sqlstate.TooComplex, "stack depth limit exceeded")
+
+func isDeeper(m proto.Message, levels int) bool {
+	deeper := levels == 0
+	Children(m, func(child proto.Message) { deeper = deeper || isDeeper(child, levels-1) })
+	return deeper
 }
 
 // bracket names a made-up function. The printer leaves out some parentheses that matter, but never a call's.
