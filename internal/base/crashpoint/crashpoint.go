@@ -2,7 +2,7 @@
 //
 // If CLEAVE_CRASHPOINTS names a directory, Hit("flip/fenced") looks there for the file "flip.fenced". The first
 // process to find it renames it to "flip.fenced.<pid>" and does what it says: "kill", "pause" (until SIGCONT),
-// or "wait", which is a pause of that goroutine alone.
+// "wait", which is a pause of that goroutine alone, or "panic".
 package crashpoint
 
 import (
@@ -46,6 +46,8 @@ func Hit(point string) {
 	case "wait":
 		<-woken
 		return
+	case "panic":
+		panic(point)
 	case "pause":
 		blow = syscall.SIGSTOP
 	}

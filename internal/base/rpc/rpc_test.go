@@ -15,6 +15,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"cleave/internal/base/config"
+	"cleave/internal/base/contain"
 	"cleave/internal/base/rpc"
 	"cleave/internal/base/secret"
 	"cleave/internal/pg/sqlstate"
@@ -44,6 +45,7 @@ func start(t testing.TB, count int) (*config.Cluster, []*coordinator) {
 		s.Handle("fail", func(context.Context, []byte) ([]byte, error) {
 			return nil, fmt.Errorf("a later step: %w", sqlstate.Errorf("23505", "twice"))
 		})
+		s.Handle("panic", func(context.Context, []byte) ([]byte, error) { panic("a bug") })
 		s.Handle("hang", func(ctx context.Context, _ []byte) ([]byte, error) {
 			co.entered <- struct{}{}
 			<-t.Context().Done()
@@ -170,4 +172,13 @@ func BenchmarkCall(b *testing.B) {
 			}
 		}
 	})
+}
+
+func TestAHandlersPanicFailsOnlyItsCall(t *testing.T) {
+	c, _ := start(t, 1)
+	client := open(t, c)
+	awaitServedBy(t, client, "0")
+	_, err := client.Call(t.Context(), 0, "panic", nil)
+	require.ErrorContains(t, err, contain.ErrPanic.Error())
+	awaitServedBy(t, client, "0")
 }

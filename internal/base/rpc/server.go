@@ -15,6 +15,7 @@ import (
 	"github.com/jackc/pgx/v5/pgconn"
 
 	"cleave/internal/base/config"
+	"cleave/internal/base/contain"
 	"cleave/internal/base/format"
 	"cleave/internal/base/sleep"
 	"cleave/internal/base/socket"
@@ -28,7 +29,8 @@ const (
 )
 
 // Handler answers one call, on a goroutine of its own, and may keep the request. Its context ends when the caller's
-// connection does. A *pgconn.PgError that it returns, unwrapped, reaches the caller as such.
+// connection does. A *pgconn.PgError that it returns, unwrapped, reaches the caller as such. A panic becomes
+// an error too, so it changes shared state only in steps that cannot stop halfway.
 type Handler func(ctx context.Context, request []byte) ([]byte, error)
 
 // Server is a coordinator's end.
@@ -127,7 +129,8 @@ func (s *Server) answer(ctx context.Context, l *link, f frame) {
 		l.send(kindUnknown, f.call, method)
 		return
 	}
-	reply, err := handle(ctx, request)
+	var reply []byte
+	err := contain.Call(func() (err error) { reply, err = handle(ctx, request); return err })
 	if len(reply) > MaxMessage {
 		err = errors.New("the coordinator's reply is too large")
 	}

@@ -12,8 +12,8 @@ import (
 	"github.com/jackc/pgx/v5/pgtype"
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
-	"golang.org/x/sync/errgroup"
 
+	"cleave/internal/base/contain"
 	"cleave/internal/pg/sqlstate"
 	"cleave/internal/pg/wire"
 )
@@ -342,7 +342,7 @@ func pipelineTo(pipelines map[int]*wire.Batch, store int) *wire.Batch {
 
 // send sends the pipelines at once, and waits for them all.
 func (r *runner) send(ctx context.Context, pipelines map[int]*wire.Batch) error {
-	var others errgroup.Group
+	var others contain.Group
 	var own error
 	left := len(pipelines)
 	for store, f := range pipelines {

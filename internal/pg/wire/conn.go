@@ -28,6 +28,7 @@ type Conn struct {
 	TxStatus byte              // as of the last pipeline
 	Queued   int               // how many queries it has been given
 	Misbound bool              // the last pipeline failed at the Bind of a Reusable query that was prepared earlier
+	Midway   bool              // its replies are being read, or a handler has panicked at one
 
 	// Scope is the part of the session's state that decides what a statement's text means. Statements prepared in
 	// one scope are not used in another.

@@ -5,10 +5,10 @@ import (
 	"context"
 	"errors"
 	"slices"
-	"sync"
 
 	pg "github.com/pganalyze/pg_query_go/v6"
 
+	"cleave/internal/base/contain"
 	"cleave/internal/cross/foreignkey"
 	"cleave/internal/pg/sqlstate"
 	"cleave/internal/pg/wire"
@@ -74,7 +74,7 @@ func (b *broadcast) run() (tag string, err error) {
 // finish does the rest in all stores, at once unless the application's code has a part in it.
 func (b *broadcast) finish() error {
 	errs := make([]error, len(b.stores))
-	var working sync.WaitGroup
+	var working contain.Group
 	for _, at := range b.stores { // connections are taken in one order
 		if err := b.Tx.Connect(b.Tx.Participant(at)); err != nil && !txn.IsLost(err) { // the statement finds another
 			return b.explain(at, err)
@@ -82,22 +82,23 @@ func (b *broadcast) finish() error {
 	}
 	for i, at := range b.stores {
 		p := b.Tx.Participant(at)
-		working.Go(func() {
+		working.Go(func() error {
 			if i > 0 {
 				errs[i] = b.changeOther(p)
 			}
 			if errs[i] == nil {
 				errs[i] = b.finishStore(p, b.stores, b.keys)
 			}
+			return errs[i]
 		})
 		if b.evaluates || b.draws || b.r.HiddenDDL || b.nested != nil {
-			if working.Wait(); errs[i] != nil {
+			if working.Wait() != nil {
 				break
 			}
 		}
 	}
-	working.Wait()
-	if i := slices.IndexFunc(errs, func(err error) bool { return err != nil }); i >= 0 {
+	if working.Wait() != nil {
+		i := slices.IndexFunc(errs, func(err error) bool { return err != nil })
 		return b.explain(b.stores[i], errs[i])
 	}
 	return nil

@@ -3,8 +3,7 @@ package ddl
 import (
 	"encoding/json"
 
-	"golang.org/x/sync/errgroup"
-
+	"cleave/internal/base/contain"
 	"cleave/internal/pg/sqlstate"
 	"cleave/internal/pg/wire"
 	"cleave/internal/store"
@@ -12,7 +11,7 @@ import (
 
 // noteRoleWrites follows DDL, whose changes to roles have reached every store.
 func (d *Runner) noteRoleWrites(stores []*store.Store) error {
-	var asking errgroup.Group
+	var asking contain.Group
 	ids := make([]map[string]string, len(stores))
 	for i, at := range stores {
 		var writes, roles wire.Result

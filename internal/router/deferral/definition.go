@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"sync"
 
+	"cleave/internal/base/contain"
 	"cleave/internal/hot/shape"
 	"cleave/internal/pg/wire"
 	"cleave/internal/router/lazy"
@@ -62,7 +63,7 @@ func (h *HotRows) definition(rel *catalog.Relation, at *store.Store) (*shape.Tab
 func (h *HotRows) foreseeDefinition(rel *catalog.Relation, at *store.Store) bool {
 	known, _ := h.tables.ContainsOrAdd(keyOf(h.Tracker.Latest(), rel, at), &definition{})
 	if !known {
-		go h.definition(rel, at) //nolint:errcheck // its use would try again
+		contain.Go(func() { _, _ = h.definition(rel, at) }) // its use would try again
 	}
 	return !known
 }

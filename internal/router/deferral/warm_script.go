@@ -5,6 +5,7 @@ import (
 	"log/slog"
 	"time"
 
+	"cleave/internal/base/contain"
 	"cleave/internal/hot/batch"
 	"cleave/internal/hot/shape"
 	"cleave/internal/pg/auth"
@@ -39,7 +40,8 @@ func (d *Deferral) foreseeScript(sc *script) {
 	settings, err := d.keeper.RehearsalSettings()
 	if at := v.Next.Place(t.Table.Group).Store; err == nil && at != nil && at.Last().Valid() {
 		w := &scriptWarmer{d.hot, t, v.Next, at, d.Login, settings, d.Tx.KnownSchema()}
-		go w.learn(&script{described: sc.described}, d.use.query.Clone())
+		next, statement := &script{described: sc.described}, d.use.query.Clone()
+		contain.Go(func() { w.learn(next, statement) })
 	}
 }
 

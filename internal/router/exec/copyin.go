@@ -1,10 +1,13 @@
 package exec
 
 import (
+	"errors"
 	"time"
 
+	"cleave/internal/base/contain"
 	"cleave/internal/pg/sqlstate"
 	"cleave/internal/pg/wire"
+	"cleave/internal/router/state"
 )
 
 // Feed asks the client for its COPY data, and passes that on from another goroutine.
@@ -17,7 +20,17 @@ func (rl *relay) Feed(response []byte, send func([]byte) error) {
 	}
 	done := make(chan error, 1)
 	rl.copying = done
-	go func() { done <- x.feedCopy(send) }()
+	go func() {
+		err := contain.Call(func() error { return x.feedCopy(send) })
+		if errors.Is(err, contain.ErrPanic) { // which may have left the client's messages half read
+			x.Kill(state.ErrFault)
+			var end wire.Buffer
+			end.Strings('f', err.Error())
+			end.Message('S', nil)
+			_ = send(end) // the store has to answer, or else its connection is lost
+		}
+		done <- err
+	}()
 }
 
 // StopFeeding cuts the wait for the client short. The session drops the rest of the data, as PostgreSQL does.

@@ -7,8 +7,7 @@ import (
 	"slices"
 	"strconv"
 
-	"golang.org/x/sync/errgroup"
-
+	"cleave/internal/base/contain"
 	"cleave/internal/pg/literal"
 	"cleave/internal/pg/sqlstate"
 	"cleave/internal/pg/wire"
@@ -28,7 +27,7 @@ func errFailedByOldPlan() error { return sqlstate.Errorf(sqlstate.Retry, "%v", e
 
 // hold takes the statement's table locks in all its stores.
 func (a *across) hold() error {
-	var all errgroup.Group
+	var all contain.Group
 	for _, p := range a.participants {
 		all.Go(func() error { return a.holdIn(p) })
 	}

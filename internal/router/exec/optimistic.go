@@ -6,6 +6,7 @@ import (
 	"errors"
 	"sync"
 
+	"cleave/internal/base/contain"
 	"cleave/internal/commit/xact"
 	"cleave/internal/cross/join"
 	"cleave/internal/pg/wire"
@@ -83,11 +84,12 @@ func (a *across) Overlap(proof join.Proof) bool {
 
 // besideProof evaluates the statement while the proof runs, and lets the client have the answer only if that holds.
 func (a *across) besideProof(home *txn.Participant, r *state.Request, evaluate func() (string, error)) (string, error) {
-	x, proof, proved := a.x, a.proof, make(chan error, 1)
+	x, proof := a.x, a.proof
 	defer func() { a.proof = nil }()
-	go func() { proved <- proof.Beside() }()
+	var proving contain.Group
+	proving.Go(proof.Beside)
 	verdict := sync.OnceValue(func() error {
-		if err := <-proved; err != nil {
+		if err := proving.Wait(); err != nil {
 			return err
 		}
 		if r.Probe != nil && !r.ProbeHolds {

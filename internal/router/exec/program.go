@@ -3,8 +3,10 @@ package exec
 import (
 	"cmp"
 	"errors"
+	"slices"
 	"time"
 
+	"cleave/internal/base/contain"
 	"cleave/internal/router/reply"
 	"cleave/internal/router/state"
 )
@@ -91,7 +93,13 @@ type tries struct{ transaction, statement try }
 // Run is the loop in which every statement runs, and runs again. It asks for the program at first, and whenever the transaction begins again.
 func Run[C any](x *Executor, call *Call, c C, choose func(C) Program[C]) (string, error) {
 	var last tries
-	for program, at := choose(c), 0; ; {
+	program, at := choose(c), 0
+	defer func() {
+		if at >= 0 { // a panic; the stages that have been entered have timers, and places among other sessions
+			unwind(x, call, c, program[:at])
+		}
+	}()
+	for {
 		switch program[at].Restart {
 		case AtBegin:
 			last.transaction.request, last.transaction.output, last.statement.failedAt = *call.Request, x.Out.Mark(), time.Time{}
@@ -118,6 +126,15 @@ func Run[C any](x *Executor, call *Call, c C, choose func(C) Program[C]) (string
 		}
 		if program[at].Restart == AtBegin {
 			program, at = choose(c), 0
+		}
+	}
+}
+
+func unwind[C any](x *Executor, call *Call, c C, entered Program[C]) {
+	x.Abandon()
+	for _, stage := range slices.Backward(entered) {
+		if call.Tag, call.Err = "", state.ErrFault; stage.Leave != nil {
+			_ = contain.Call(func() error { stage.Leave(c); return nil })
 		}
 	}
 }

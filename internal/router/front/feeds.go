@@ -14,6 +14,7 @@ import (
 
 	"github.com/jackc/pgx/v5/pgproto3"
 
+	"cleave/internal/base/contain"
 	"cleave/internal/base/sleep"
 	"cleave/internal/pg/sqlstate"
 	"cleave/internal/pg/unsupported"
@@ -87,7 +88,7 @@ func (s *session) serveFeed(name string, params map[string]string) error {
 	defer end()
 	context.AfterFunc(ctx, func() { _ = s.client.Close() })
 	f.uplink.to = to
-	go func() { f.ask(); end() }()
+	contain.Go(func() { defer end(); f.ask() })
 	if at.External { // whose settings can change at any time
 		go func() { f.watchName(ctx, conn.PID); end() }()
 	}

@@ -6,10 +6,8 @@ import (
 	"crypto/tls"
 	"errors"
 	"io"
-	"log/slog"
 	"maps"
 	"net"
-	"runtime/debug"
 	"slices"
 	"strings"
 	"time"
@@ -18,6 +16,7 @@ import (
 	"github.com/jackc/pgx/v5/pgproto3"
 	"github.com/xdg-go/scram"
 
+	"cleave/internal/base/contain"
 	"cleave/internal/base/shortcut"
 	"cleave/internal/pg/auth"
 	"cleave/internal/pg/sqlstate"
@@ -40,16 +39,18 @@ const (
 func (r *server) serveClient(conn net.Conn) {
 	s, leave := newSession(r, conn), func() {}
 	defer func() { leave() }()
-	defer s.close()
-	defer func() {
-		if p := recover(); p != nil {
-			slog.Error("a session failed", "panic", p, "stack", string(debug.Stack()))
-		}
-	}()
-	_ = conn.SetDeadline(time.Now().Add(startupTimeout))
-	err := s.logIn(&leave)
+	defer s.close() // a panic here ends the process, since flips and hot rows would wait for good for what the session has kept
+	if contain.Call(func() error { s.converse(&leave); return nil }) != nil {
+		s.Abandon()
+	}
+}
+
+// converse serves a client from its login to its last message.
+func (s *session) converse(leave *func()) {
+	_ = s.client.SetDeadline(time.Now().Add(startupTimeout))
+	err := s.logIn(leave)
 	if err == nil {
-		_ = conn.SetDeadline(time.Time{})
+		_ = s.client.SetDeadline(time.Time{})
 		err = s.serve()
 	}
 	if err = cmp.Or(s.Death(), err); !errors.Is(err, io.EOF) {

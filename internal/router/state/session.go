@@ -15,8 +15,10 @@ import (
 	"github.com/jackc/pgx/v5/pgconn"
 	pg "github.com/pganalyze/pg_query_go/v6"
 
+	"cleave/internal/base/contain"
 	"cleave/internal/base/shortcut"
 	"cleave/internal/pg/auth"
+	"cleave/internal/pg/sqlstate"
 	"cleave/internal/pg/wire"
 	"cleave/internal/router/reply"
 	"cleave/internal/router/trial"
@@ -125,6 +127,22 @@ func (s *Session) Warn(code, message string) {
 func (s *Session) Kill(cause *pgconn.PgError) {
 	s.killed.CompareAndSwap(nil, cause)
 	s.Tx.Interrupt(cause)
+}
+
+// ErrFault ends a session that has met a panic.
+var ErrFault = sqlstate.Errorf(sqlstate.SessionLost, "terminating connection because %v", contain.ErrPanic)
+
+// Abandon follows a panic. The session's connections may have half a pipeline queued, so they must not commit, or serve another.
+func (s *Session) Abandon() {
+	s.Kill(ErrFault)
+	for _, conn := range s.Pinned {
+		conn.Close()
+	}
+	for _, p := range s.Tx.Participants() {
+		if p.Conn() != nil && !p.Reserved() {
+			p.Conn().Close()
+		}
+	}
 }
 
 // Death returns why the session has been killed, or nil.

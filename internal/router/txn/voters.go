@@ -6,8 +6,7 @@ import (
 	"slices"
 	"strconv"
 
-	"golang.org/x/sync/errgroup"
-
+	"cleave/internal/base/contain"
 	"cleave/internal/pg/wire"
 	"cleave/internal/sql/analyze"
 	"cleave/internal/sql/catalog"
@@ -129,7 +128,7 @@ func (tx *Tx) FindWriters() error {
 	if !slices.ContainsFunc(tx.participants, inDoubt) {
 		return nil
 	}
-	var asking errgroup.Group
+	var asking contain.Group
 	var last *Participant
 	for _, p := range tx.participants {
 		if !inDoubt(p) {

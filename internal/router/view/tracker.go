@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"cleave/internal/base/config"
+	"cleave/internal/base/contain"
 	"cleave/internal/base/shortcut"
 	"cleave/internal/sql/analyze"
 	"cleave/internal/sql/catalog"
@@ -215,7 +216,7 @@ func (t *Tracker) loadCatalog(ctx context.Context) error {
 	analyzer := analyze.NewCache(loaded)
 	off, _ := shortcut.Off(nil) // each login reports a mistake
 	if earlier := t.Latest().Analyzer; earlier != nil && !off.Has(shortcut.LastingPlans) {
-		analyzer = earlier.Next(loaded)
+		_ = contain.Call(func() error { analyzer = earlier.Next(loaded); return nil }) // or else it starts empty
 	}
 	t.mu.Lock()
 	defer t.mu.Unlock()

@@ -58,6 +58,7 @@ const (
 	Kill  Action = "kill"
 	Pause Action = "pause"
 	Wait  Action = "wait" // its other goroutines go on, and keep its leases
+	Panic Action = "panic"
 )
 
 // Trap is an armed crash point. It catches the first process that gets there.
