@@ -84,6 +84,7 @@ func New(s *state.Session, all *Shared, evaluate func(*state.Request, string) ([
 // Dropped implements state.Part.
 func (seq *Tracker) Dropped(p *txn.Participant) {
 	seq.conns.Forget(p)
+	seq.leave(p.Store)
 	seq.overtaken = nil
 }
 
@@ -101,13 +102,14 @@ func (seq *Tracker) DoubtOrder() { seq.draws[len(seq.draws)-1].doubtful = true }
 
 // sequenceValues is what currval and lastval would give a session.
 type sequenceValues struct {
-	values map[string]string // by sequenceKey; a value that was missed is empty
-	last   string            // the key of lastval's sequence
-	role   string            // that could read lastval,
-	schema uint64            // under this schema
-	since  time.Time         // it must not be given values that were cached before this
-	late   []*analyze.Plan   // of the triggers and cursors that may draw when its transaction commits
-	set    bool              // its transaction may have called setval
+	values  map[string]string // by sequenceKey; a value that was missed is empty
+	sources map[string]source // of those that a failover may yet give again
+	last    string            // the key of lastval's sequence
+	role    string            // that could read lastval,
+	schema  uint64            // under this schema
+	since   time.Time         // it must not be given values that were cached before this
+	late    []*analyze.Plan   // of the triggers and cursors that may draw when its transaction commits
+	set     bool              // its transaction may have called setval
 }
 
 // draw is a statement that may have drawn from sequences, whose values are not yet read back.
@@ -272,18 +274,18 @@ func (seq *Tracker) KeepDrawn(r wire.Result) {
 
 func (seq *Tracker) storeDrawn(d draw, r wire.Result) {
 	seq.conns.Of(d.at).readBack = true
-	v, last := &seq.sequenceValues, []byte(nil)
+	v, last, at, by := &seq.sequenceValues, []byte(nil), d.at.Store, primaryOf(d.at)
 	for _, row := range r.Rows { // lastval comes first
 		if len(row[0]) == 0 {
 			last, v.last, v.role, v.schema = row[1], "", seq.Env.Role, seq.Tx.SchemaStamp()
-			v.put(lastValue, string(last))
+			seq.putDrawn(lastValue, string(last), at, by)
 			continue
 		}
 		key := seq.sequenceKey(d.plan, string(row[0]))
-		if v.put(key, string(row[1])); v.last == "" && last != nil && string(row[1]) == string(last) {
+		if seq.putDrawn(key, string(row[1]), at, by); v.last == "" && last != nil && string(row[1]) == string(last) {
 			v.last = key
 		} else if v.last == key { // setval has changed it
-			v.put(lastValue, string(row[1]))
+			seq.putDrawn(lastValue, string(row[1]), at, by)
 		}
 	}
 	if d.doubtful {
@@ -308,13 +310,15 @@ func (v *sequenceValues) put(key, value string) {
 		v.values = map[string]string{}
 	}
 	v.values[key] = value
+	delete(v.sources, key)
 }
 
 // Forget starts anew, as at a login.
 func (v *sequenceValues) Forget() { *v = sequenceValues{since: time.Now()} }
 
 // End gives up on the values that have not been read back.
-func (seq *Tracker) End(bool) {
+func (seq *Tracker) End(committed bool) {
+	seq.endSources(committed)
 	seq.conns.Clear()
 	seq.unkept, seq.overtaken = unkept{}, nil
 	for _, trigger := range seq.late {
@@ -360,7 +364,7 @@ func (seq *Tracker) ReadBackDraws() error {
 		}
 		for _, row := range results[0].Rows {
 			if len(row[0]) > 0 { // and not lastval
-				seq.put(seq.sequenceKey(d.plan, string(row[0])), string(row[1]))
+				seq.putDrawn(seq.sequenceKey(d.plan, string(row[0])), string(row[1]), d.at.Store, primaryOf(d.at))
 			}
 		}
 	}
@@ -422,8 +426,13 @@ func (seq *Tracker) NoteDeferredDraw(sequence *catalog.Relation, value string) {
 	}
 	seq.drewOutside, seq.drewSince = true, false
 	v := &seq.sequenceValues
-	v.put(keyOf(sequence), value)
-	v.put(lastValue, value)
+	at := seq.Tx.View.Place(sequence.Group).Store
+	by := at.Last().Primary
+	if run := seq.deferral.DrewOn(at); run != 0 && run != by.Run() {
+		by = nil
+	}
+	seq.putDrawn(keyOf(sequence), value, at, by)
+	seq.putDrawn(lastValue, value, at, by)
 	v.last, v.role, v.schema, seq.lastDrew = keyOf(sequence), "", 0, nil
 }
 

@@ -245,8 +245,13 @@ func (seq *Tracker) sequenceValue(r *state.Request, call *pg.FuncCall, drawn *an
 	if err != nil {
 		return "", err
 	}
-	oid, name, err := seq.readableSequence(r, argument)
-	if name == "" || slices.ContainsFunc(drawn.Sequences, func(rel *catalog.Relation) bool { return rel.Qualified == name }) ||
+	var oid, name string
+	if sequence := seq.namedInOutage(r, call.Args[0]); sequence != nil {
+		oid, name, err = keyOf(sequence), sequence.Qualified, seq.requireRight(r, sequence)
+	} else {
+		oid, name, err = seq.readableSequence(r, argument)
+	}
+	if err != nil || name == "" || slices.ContainsFunc(drawn.Sequences, func(rel *catalog.Relation) bool { return rel.Qualified == name }) ||
 		unseen && seq.mayDrawUnseen(r, drawn, name) {
 		return "", err
 	}
@@ -274,7 +279,37 @@ func (seq *Tracker) lastval(r *state.Request, drawn *analyze.Plan) (string, erro
 			return undefined("lastval"), nil
 		}
 	}
-	return v.get(lastValue, "lastval")
+	return seq.get(lastValue, "lastval")
+}
+
+// namedInOutage returns the sequence that currval's argument means, if the first store is down and the statement's plan can tell.
+func (seq *Tracker) namedInOutage(r *state.Request, argument *pg.Node) *catalog.Relation {
+	select {
+	case <-seq.Stores.First().Down():
+	default:
+		return nil
+	}
+	if argument.GetTypeCast() != nil {
+		argument = argument.GetTypeCast().Arg
+	}
+	switch text := argument.GetAConst().GetSval(); {
+	case r.Opaque || r.Unknown || seq.HasOwnObjects():
+	case len(r.Sequences) == 1:
+		return r.Sequences[0]
+	case text != nil:
+		parts := append([]string{""}, catalog.SplitName(text.Sval)...)
+		return seq.Tx.View.Catalog.Lookup(r.Path, parts[len(parts)-2], parts[len(parts)-1])
+	}
+	return nil
+}
+
+// requireRight asks any store, since all have the same grants.
+func (seq *Tracker) requireRight(r *state.Request, sequence *catalog.Relation) error {
+	row, err := seq.evaluate(r, `SELECT pg_catalog.has_sequence_privilege(`+literal.Text(sequence.Qualified)+`, 'USAGE, SELECT')`)
+	if err == nil && !state.IsTrue(row[0]) {
+		return sqlstate.Errorf(sqlstate.InsufficientPrivilege, "permission denied for sequence %s", sequence.Name)
+	}
+	return err
 }
 
 // readableSequence finds the sequence that an expression names, if there is one, and checks the right to its value.
@@ -297,8 +332,8 @@ func (seq *Tracker) readableSequence(r *state.Request, expression string) (oid, 
 }
 
 // get returns a value as an expression.
-func (v *sequenceValues) get(key, what string) (string, error) {
-	switch value, ok := v.values[key]; {
+func (seq *Tracker) get(key, what string) (string, error) {
+	switch value, ok := seq.values[key]; {
 	case !ok:
 		return undefined(what), nil
 	case value == "":
@@ -306,7 +341,7 @@ func (v *sequenceValues) get(key, what string) (string, error) {
 		e.Hint = "It keeps this user's values from now on, if the role that draws them may read them. RETURNING needs no such care."
 		return "", e
 	default:
-		return "'" + value + "'::int8", nil
+		return "'" + value + "'::int8", seq.requireKept(key, what)
 	}
 }
 

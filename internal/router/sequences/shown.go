@@ -95,7 +95,7 @@ func (seq *Tracker) unkeptAt(at *store.Store) (names []string) {
 // QueueCeilings ends the pipeline of an insert that KeepDraws is going to follow.
 func (seq *Tracker) QueueCeilings(p *txn.Participant, r *state.Request) {
 	tx := &seq.Tx
-	if r.Kind != analyze.Insert || r.Alone || len(tx.View.Seeded) < 2 || seq.unkept.unseen || tx.ChangedSchema || r.SessionState || tx.KeepsSnapshot() {
+	if r.Kind != analyze.Insert || r.Alone || !seq.KeepsShownIDs() || seq.unkept.unseen || tx.ChangedSchema || r.SessionState || tx.KeepsSnapshot() {
 		return
 	}
 	if names := seq.unkeptAt(p.Store); names != nil && ShowsRows(r.Plan) {
@@ -105,7 +105,7 @@ func (seq *Tracker) QueueCeilings(p *txn.Participant, r *state.Request) {
 
 // ShownDraws returns the stores whose ids the client may have seen, and could store in another, each with its server's run.
 func (seq *Tracker) ShownDraws() map[*store.Store]int64 {
-	if seq.Tx.View == nil || len(seq.Tx.View.Seeded) < 2 {
+	if !seq.KeepsShownIDs() {
 		return nil
 	}
 	runs := map[*store.Store]int64{}
