@@ -150,6 +150,7 @@ One entry for each design decision: the problem, the options with their numbers,
 | [generators](generators.md) | Do the random tests find the bugs that they once missed? |
 | [outside-record](outside-record.md) | Did a sale day keep the promises under faults? |
 | [fault-runs](fault-runs.md) | Which fault runs were made, and with what result? |
+| [losses](losses.md) | Which losses have no fix? |
 | [signals](signals.md) | How is a commit kept from showing when a signal ends its wait for the standbys? |
 | [unlogged](unlogged.md) | How do unlogged tables outlive their primary's restart? |
 | [stall](stall.md) | Which steps add up to a stall? |

@@ -31,7 +31,23 @@ Less read-ahead would mean more replicated writes for each megabyte. So the rout
 | The node ends it at its next look | It has had events by then, and gets more with each retry. That is no refusal. |
 | **A login trigger** | Chosen. It exists from 17, which is also where one PostgreSQL could have kept the slot. |
 
-A slot that is read by SQL is still lost. The planner does not put a body in place of a volatile function that returns a set, and to refuse all such reading would break pollers that accept the loss.
+## Reading by SQL
+
+| Option | Verdict |
+| --- | --- |
+| Refuse it | That breaks pollers that accept the loss. |
+| Give the built-in functions a body | The planner puts none in place of a volatile function that returns a set. Marked stable, it would still leave a call in the select list. |
+| Lower `upto_lsn` to what the standbys have | Decoding finishes the record that crosses it, which can be a commit. |
+| Have the router hold the answer | It does nothing for a direct client, or for dynamic SQL. |
+| **Let each trade names with a function that calls it, and then waits for the standbys** | Chosen. The rows are gathered before any is returned, so this holds for every caller. |
+
+A view that is older than the trade would be dumped with the wrong name, so a store that has one goes on as before, and `cleave status` warns of the slot.
+
+A node looks at the slots once a second, and cannot tell who has moved one in between. From 17 that can only be SQL, a router, or a reader that has set `cleave.routed` on purpose. On 15 and 16 it may be a direct replication connection,
+so a direct poller's slot is still lost there, as it is on PostgreSQL itself.
+
+**A slot with `two_phase` is still lost.** A copy of a slot lacks that flag. A reader can set it again only from where it then starts, and would get an earlier `PREPARE` a second time, which stops a subscriber.
+A copy without it would never commit what the subscriber has prepared. Only 18 can alter a slot, and it too begins at the present position.
 
 ## The roles of an external store's standbys
 

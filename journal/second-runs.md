@@ -20,6 +20,22 @@ A try is undone by a rollback, or its plan is on a list of those that leave noth
 | Carpools, parties and tallies | Another session's transaction gave no answer | `PlainRead` or `PlainJoin`. A carpool fails if it has written, and a party's transactions roll back. |
 | `runOnStandby` | The standby could not answer | A standby cannot write. |
 
+## Work outside the transaction
+
+The rule above takes a rollback for an undoing. It is none for a slot, `dblink`, a program, or a foreign table, whose server commits first. A poll [lost its events](bugs/repeated-poll-loses-a-slots-events.md) that way.
+
+| Option | Verdict |
+| --- | --- |
+| Add each such function to the lists of each place above | One more spelling each time. |
+| Repeat nothing that is volatile or has dynamic SQL | Most triggers are one or the other, and would fail at each failover. |
+| **List the volatile functions that roll back, and take any other that cannot be read for one that does not** | Chosen. A test holds the list against each version's catalog and contrib. |
+
+That gives a trait, which keeps a statement off every shortcut. The session counts such statements as they are sent, with the pieces that the router runs for them. The one loop that repeats anything fails a try that has moved the count.
+It cannot tell whether the store got as far as the call, so it gives `40001` either way.
+
+Dynamic SQL goes by names: of those functions, and of the functions, views and tables that lead to one. If its text could be anything, it goes by whether the database has any such function that is not built in.
+So a text that comes from a row, and calls a built-in one, is still repeated. To close that would fail every job runner at each failover.
+
 ## Barriers that are skipped
 
 | Place | What stands in for it |

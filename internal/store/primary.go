@@ -28,6 +28,7 @@ type Primary struct {
 	open    sync.Map                  // its keys are those connections
 	elected chan struct{}             // closed by its first grant; until then it is an heir
 	renewed atomic.Pointer[time.Time] // when its last grant's write was sent
+	slotted atomic.Bool               // it has the slots of the last
 	ctx     context.Context
 	end     context.CancelCauseFunc
 }
@@ -122,12 +123,24 @@ func (p *Primary) Connect(ctx context.Context) (*pgx.Conn, error) {
 }
 
 // KeepSlots is Sync. In a managed store it also makes the logical slots of the last primary again, and notes the present ones for the next.
-func (p *Primary) KeepSlots(ctx context.Context) error {
+// Read may have the names of those that a client has just read by SQL.
+func (p *Primary) KeepSlots(ctx context.Context, read ...string) error {
 	if p.Store.External || p.Store.Hosts() < 2 {
 		return Sync(ctx, p.Pool)
 	}
-	_, err := p.Pool.Exec(ctx, `SELECT cleave.keep_slots()`)
+	_, err := p.Pool.Exec(ctx, `SELECT cleave.keep_slots_of($1)`, read)
+	if err == nil {
+		p.slotted.Store(true)
+	}
 	return err
+}
+
+// AwaitSlots returns once the primary has the logical slots of the last.
+func (p *Primary) AwaitSlots(ctx context.Context) error {
+	if p.slotted.Load() || p.Store.External || p.Store.Hosts() < 2 {
+		return nil
+	}
+	return p.KeepSlots(ctx)
 }
 
 // Execer is a pool, a connection or a transaction.

@@ -1,11 +1,9 @@
-# A failover loses a slot that is read past the routers (N6)
+# A failover lost a slot that was read by SQL
 
-- **Found by:** A reading of the project's records, by a model.
-- **How it showed:** On PostgreSQL 18, a slot that was made with `failover` and read directly is missing on the new primary. `cleave status` warns of that beforehand.
-- **Cause:** It is left out on purpose. Its reader may have had a commit that no standby has, and to keep the slot would hide that. On 15 and 16 PostgreSQL loses it too.
-- **Partly fixed.** [A direct replication connection is refused](direct-reader-is-let-in-and-loses-its-slot.md) from 17. A slot that is read by SQL is still lost, with an error.
-- **Tried:** The idea was to name enough standbys in `synchronized_standby_slots`, which holds such a reader back, and then to make its slot again as a routed one is.
-- **What failed:** [On ordinary servers](../../experiments/limits/failover_slots.py), the original slot was held back, but its copy gave a commit that no standby had. PostgreSQL does not copy `failover`, and a new primary's slots are all copies.
-  So a second failover could turn the error into a wrong feed. The original also stops for as long as a named standby is down.
-- **Not built:** The node could keep that setting on live standbys, and set `failover` again over a replication connection. It would have to record the slot as unsafe, on a majority, until that is done.
-- **Test:** `test/finds/clients/failover-loses-a-direct-readers-slot.py`, which is expected to fail.
+- **Found by:** a reading of the project's records, by a model.
+- **Showed as:** the slot was missing on the new primary, where PostgreSQL 17 can be set up to keep it.
+- **Cause:** it was left out on purpose. Its reader may have had a commit that no standby has, and to keep the slot would hide that.
+- **Fix:** the four functions that read a slot [return only once a majority has what they have read](../readers-of-feeds.md#reading-by-sql). From 17 any slot that is read by SQL is then made again. Before that a router must vouch for it, by its name in the statement or a parameter.
+- **Tried before:** `synchronized_standby_slots`. [On ordinary servers](../../experiments/limits/failover_slots.py) it held the original slot back, but not its copy, and a new primary's slots are all copies. It also stops a reader while a named standby is down.
+- **Cost:** a read waits twice for the standbys, and for as long as there is no majority. Its errors have one more line of context.
+- **Test:** `test/finds/clients/failover-loses-a-direct-readers-slot.py`, `clients/failover-loses-a-routed-pollers-slot.py` and `clients/view-of-a-slot-outlasts-a-move.py`.

@@ -47,6 +47,9 @@ func (x *Executor) CommitWrites() error {
 	if err := x.GuardLocks(); err != nil {
 		return err
 	}
+	if err := x.carryOrigin(); err != nil {
+		return err
+	}
 	if err := tx.Interruption(); err != nil && (x.Deferral.Any() || slices.ContainsFunc(tx.Participants(), (*txn.Participant).Begun)) {
 		return err // a later cancel can end only a wait for a lock
 	}

@@ -36,6 +36,7 @@ type Executor struct {
 	shown     shown
 	signals   []string // that a statement has left to the router
 
+	outside   outside
 	lastPoint time.Time // when its last read by key beside a sale ended
 }
 

@@ -214,7 +214,7 @@ func (x *Executor) ExcludeForPortal(name string) error {
 
 // onlyLocks says whether a statement can be undone and run again unseen.
 func onlyLocks(r *state.Request) bool {
-	return (r.Kind == analyze.Select || r.Kind == analyze.Lock) && !r.MayWrite && !r.Advisory && !r.Notifies && len(r.Sequences) == 0
+	return (r.Kind == analyze.Select || r.Kind == analyze.Lock) && !r.MayWrite && !r.Advisory && !r.Notifies && len(r.Sequences) == 0 && r.Outside == ""
 }
 
 // excludesChildren says whether a statement may lock parents of another store's rows, and still have those locks when it ends.

@@ -65,7 +65,7 @@ func (x *Executor) runGivingWay(stuck []int, homes []*store.Store, r *state.Requ
 
 // Repeatable says whether a rollback to a savepoint takes back all that a statement has done, but for gaps in sequences.
 func (x *Executor) Repeatable(r *state.Request) bool {
-	if r.Kind >= analyze.Insert && r.Kind <= analyze.Merge {
+	if r.Kind >= analyze.Insert && r.Kind <= analyze.Merge || r.Outside != "" {
 		return strategy.Transparent(r.Plan) && !r.State.SetsSequences
 	}
 	return x.onlyAnswers(r) && !r.MayWrite && len(r.Locks)+len(r.Sequences) == 0

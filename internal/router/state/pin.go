@@ -26,6 +26,7 @@ type pinState struct {
 	types     ownTypes
 	locked    bool // the connection to the first store may hold an advisory lock
 	forGood   bool // it holds something that the router cannot see the end of
+	origin    bool // that may be a replication origin
 	functions map[string]TempFunction
 	toldPID   bool // the client knows, or has stored, the process id of its connection to the first store
 	askedPID  bool // it knows that id
@@ -96,6 +97,7 @@ func (s *Session) PinFor(p *txn.Participant, r *Request) {
 		s.noteSeed(p, r)
 	}
 	s.noteOpening(r)
+	s.pins.origin = s.pins.origin || r.State.SetsOrigin
 	s.useOwnTypes(p)
 	s.UnseenCursors = s.UnseenCursors || r.Opaque || r.State.Cursors
 	s.pins.locked, s.pins.forGood = s.pins.locked || r.SessionLock, s.pins.forGood || r.State.Stays
@@ -253,6 +255,9 @@ func (s *Session) PinLeftovers(p *txn.Participant, objects, locks bool) {
 
 // DoubtPins follows a statement that may have changed what the pinned connections hold.
 func (s *Session) DoubtPins() { s.pins.changed = true }
+
+// HasOrigin says whether the session's connection to the first store may have a replication origin.
+func (s *Session) HasOrigin() bool { return s.pins.origin }
 
 // HasTemporary says whether the session has temporary relations in the first store.
 func (s *Session) HasTemporary() bool { return len(s.pins.temporary) > 0 }

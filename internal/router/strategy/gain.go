@@ -5,7 +5,7 @@ import "cleave/internal/sql/analyze"
 // The traits that a router can see to after a statement has run.
 const (
 	afterwards = analyze.TriggerDepth | writing | analyze.Settings | analyze.SessionState | analyze.Temp |
-		analyze.Advisory | analyze.SessionLock | analyze.Notifies | analyze.Catches | analyze.HiddenTiming | analyze.SystemCatalog | analyze.Unknown
+		analyze.Advisory | analyze.SessionLock | analyze.Notifies | analyze.Catches | analyze.HiddenTiming | analyze.SystemCatalog | analyze.Unknown | analyze.Outside
 
 	// With one store there is one clock, and no table is out of reach.
 	afterwardsUnsplit = afterwards | harmless | timed | analyze.TimeOwn | analyze.Locks | analyze.Opaque | analyze.HiddenDDL | analyze.HiddenLock |

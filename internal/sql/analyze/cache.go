@@ -29,6 +29,7 @@ type Cache struct {
 
 	storedTime  func() storedTime
 	pidUses     func() pidUses
+	outsiders   func() outsiders
 	idSources   func() map[*catalog.Relation][]*catalog.Relation
 	columnNames func() map[string]holdings
 	code        func() map[string]namedCode
@@ -62,7 +63,7 @@ func NewCache(c *catalog.Catalog) *Cache {
 	}
 	cache.code, cache.hasXminView = sync.OnceValue(cache.findCode), sync.OnceValue(cache.findXminView)
 	cache.handing, cache.heading = sync.OnceValue(cache.newHanding), sync.OnceValue(cache.newHeading)
-	cache.idSources = sync.OnceValue(cache.findIDSources)
+	cache.idSources, cache.outsiders = sync.OnceValue(cache.findIDSources), sync.OnceValue(cache.findOutsiders)
 	cache.pidUses, cache.storedTime = sync.OnceValue(cache.findPIDUses), sync.OnceValue(cache.findStoredTime)
 	return cache
 }

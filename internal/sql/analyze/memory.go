@@ -35,7 +35,7 @@ func keepsState(f *catalog.Function) bool {
 			}
 		}
 	case f.Builtin || f.Language == "internal":
-		return f.Name == "pg_replication_origin_session_setup"
+		return false // see namesSlots
 	case f.Extension == "isn":
 		return f.Name == "isn_weak"
 	case f.Extension == "dblink":

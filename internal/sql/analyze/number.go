@@ -15,8 +15,9 @@ import (
 
 var (
 	transactionID = regexp.MustCompile(`^(txid_(current|status)|pg_(current_xact_id|current_snapshot|xact_status|xact_commit_timestamp|last_committed_xact))`)
-	ofLog         = regexp.MustCompile(`^pg_(current_wal_|walfile_name|logical_slot_|switch_wal|create_restore_point|control_checkpoint|ls_waldir|\w*_replication_slot$)`)
-	takesOID      = regexp.MustCompile(`^(format_type|(obj|col|shobj)_description|pg_\w+_is_visible|pg_(describe|identify)_object\w*|` +
+	ofLog         = regexp.MustCompile(`^pg_(current_wal_|walfile_name|logical_slot_|switch_wal|create_restore_point|control_checkpoint|ls_waldir|\w*_replication_slot$|` +
+		`replication_slot_advance|show_replication_origin|replication_origin_(advance|create|drop|oid|progress|xact_|session_(setup|reset|progress)))`)
+	takesOID = regexp.MustCompile(`^(format_type|(obj|col|shobj)_description|pg_\w+_is_visible|pg_(describe|identify)_object\w*|` +
 		`pg_get_(userbyid|function_\w+|(index|constraint|view|function|trigger|rule|partkey|statisticsobj)def))$`)
 	catalogColumn = regexp.MustCompile(`^(oid|\w*(relid|typid|objid|classid)|objoid|classoid|inhparent|ev_class|rel(type|namespace|owner)|(con|pro|typ)namespace)$`)
 	words         = regexp.MustCompile(`\w+`)

@@ -136,6 +136,9 @@ type Plan struct {
 	RuleSelects   bool // writes a relation that has a rule which returns rows
 	BackendPID    bool // calls pg_backend_pid
 
+	// Outside names something that it may use, and whose work no rollback undoes. It must not run twice.
+	Outside string
+
 	Time  Time
 	State State
 

@@ -126,6 +126,9 @@ func (a *analysis) write(s scope, r *catalog.Relation, events catalog.Event, col
 		add(&a.plan.Writes, r.Root)
 	}
 	a.plan.SessionState = a.plan.SessionState || a.isReference(r) // which makes a router look for what it must repeat
+	if r.Kind == catalog.ForeignTable {                           // its server commits first
+		a.plan.Outside = "foreign table " + r.Name
+	}
 	a.plan.RuleSelects = a.plan.RuleSelects || r.RuleSelects && s.own
 	a.depend(s, r.Rules, false)
 	if r.RuleEvents&events != 0 {

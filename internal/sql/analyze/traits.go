@@ -55,6 +55,7 @@ const (
 	SeenToWrite
 	DiffsView
 	Handed
+	Outside
 )
 
 func (t Traits) when(present bool) Traits {
@@ -79,7 +80,8 @@ func (p *Plan) Traits() Traits {
 		TimeInWords.when(p.Time.Words) | TimeCascades.when(p.Time.Cascades != nil) | TimeParses.when(p.Time.Parses) | TimeClock.when(p.Time.Clock) |
 		TimeInDefaults.when(p.Time.Defaults) | TimeSpells.when(p.Time.Spells) | TimeInKeyword.when(p.Time.Keyword) |
 		TimeInBlock.when(p.Time.Block) | TimeOfStatement.when(p.Time.Statement) |
-		Consults.when(len(p.Consults) > 0) | SeenToWrite.when(p.SeenToWrite.Load()) | DiffsView.when(p.DiffsView) | Handed.when(len(p.Handed) > 0)
+		Consults.when(len(p.Consults) > 0) | SeenToWrite.when(p.SeenToWrite.Load()) | DiffsView.when(p.DiffsView) | Handed.when(len(p.Handed) > 0) |
+		Outside.when(p.Outside != "")
 }
 
 // Only says whether the statement has no other traits than these.

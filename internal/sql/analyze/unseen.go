@@ -19,6 +19,9 @@ type Cascade struct {
 // stateInCascade takes the plan of a foreign key's action on a table.
 func (a *analysis) stateInCascade(table *catalog.Relation, action *Plan) {
 	l := &a.plan.State
+	if action.Outside != "" {
+		a.plan.Outside = action.Outside
+	}
 	if action.SessionState || action.Advisory || len(action.Sequences) > 0 {
 		l.Cascades = append(l.Cascades, Cascade{table, action})
 	}

@@ -56,7 +56,7 @@ BEGIN
         UNION ALL SELECT tableoid, oid FROM pg_rewrite WHERE ev_class = ANY (ARRAY(SELECT oid FROM pg_class WHERE relname = ANY (names)))
     LOOP
         SELECT min(writer::text) INTO doubt FROM cleave.definitions WHERE (classid, objid) = (class, id) HAVING NOT bool_or(writer = ANY (seen));
-        CONTINUE WHEN doubt IS NULL OR class = 'pg_proc'::regclass AND id = to_regproc('pg_get_sequence_data')::oid; -- see cleave.swap_sequence_data
+        CONTINUE WHEN doubt IS NULL OR class = 'pg_proc'::regclass AND id IN (SELECT to_regproc(name)::oid FROM cleave.slot_readers UNION ALL SELECT to_regproc('pg_get_sequence_data')); -- see cleave.swap_sequence_data
         RETURN QUERY
         SELECT CASE WHEN o.type = 'rule' THEN 'CREATE VIEW' ELSE 'CREATE ' || upper(o.type) END, o.identity, doubt
         FROM pg_identify_object(class, id, 0) o WHERE o.identity !~ 'cleave[._]|\mpg_temp'

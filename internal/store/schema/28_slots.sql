@@ -48,6 +48,8 @@ DECLARE
     horizon pg_lsn;
     room    int;
     lost    record;
+    -- Then a slot that has moved between two looks was read through a router, or by SQL that has waited for the standbys.
+    guarded boolean := cleave.holds_slot_reads() AND EXISTS (SELECT FROM pg_event_trigger WHERE evtname = 'cleave_readers' AND evtenabled = 'A');
 BEGIN
     PERFORM pg_advisory_xact_lock(hashtextextended('cleave slots', 0));
     PERFORM pg_copy_logical_replication_slot(slot_name, 'cleave_keeper', false, 'pgoutput') FROM (SELECT slot_name FROM pg_replication_slots
@@ -91,7 +93,7 @@ BEGIN
         UNION ALL
         SELECT 'cleave_keeper', 'pgoutput', least(horizon, min(coalesce(confirmed_flush_lsn, restart_lsn))), present, NULL, NULL FROM listed
         ON CONFLICT (name) DO UPDATE SET (plugin, confirmed, timeline, routed) = (excluded.plugin, excluded.confirmed, present,
-            coalesce(excluded.routed, old.routed, nullif(excluded.confirmed = old.confirmed, true))),
+            coalesce(excluded.routed, old.routed, nullif(guarded OR excluded.confirmed = old.confirmed, true))),
             since = CASE WHEN (SELECT replaced OR old.timeline <> present AND restart_lsn > old.confirmed FROM listed WHERE slot_name = old.name)
                 THEN excluded.since ELSE old.since END -- it only has the name of the one that was noted
         RETURNING name
@@ -103,6 +105,14 @@ BEGIN
         PERFORM cleave.run_own_ddl('CREATE EVENT TRIGGER cleave_readers ON login EXECUTE FUNCTION cleave.refuse_direct_reader();
             ALTER EVENT TRIGGER cleave_readers ENABLE ALWAYS');
     END IF;
+    PERFORM cleave.hold_slot_reads() WHERE current_setting('wal_level') = 'logical' AND NOT cleave.holds_slot_reads();
 END $$;
 
-REVOKE ALL ON FUNCTION cleave.note_routed_reader, cleave.is_named_as_standby, cleave.timeline, cleave.keep_slots FROM PUBLIC;
+-- The same after a router's statement, which has those words, and has used a slot. Before version 17 nothing else tells it from a direct reader.
+CREATE FUNCTION cleave.keep_slots_of(words text[]) RETURNS void LANGUAGE sql SET search_path = pg_catalog, pg_temp AS $$
+    SELECT cleave.keep_slots();
+    UPDATE cleave.slots SET routed = true WHERE NOT routed AND name = ANY (words) AND cleave.holds_slot_reads()
+        AND name NOT IN (SELECT slot_name FROM pg_replication_slots WHERE active);
+$$;
+
+REVOKE ALL ON FUNCTION cleave.note_routed_reader, cleave.is_named_as_standby, cleave.timeline, cleave.keep_slots, cleave.keep_slots_of FROM PUBLIC;
