@@ -1,7 +1,7 @@
-# A backup's restore stops at a newer store's subscription
+# A restore stopped at a newer store's subscription
 
-- **Found by:** An outside test of the operator's tools, run by a model.
-- **Showed as:** With a subscription in a store of PostgreSQL 18, the script of a database of 15 stopped at `streaming requires a Boolean value`, before its materialized views and event triggers.
-- **Cause:** A later store's subscriptions are written as `pg_dump` gives them, with the options of that store's version.
-- **Fix:** open.
-- **Test:** `test/finds/tools/backup-stops-at-a-newer-stores-subscription.py`.
+- **Found by:** A tester of the latest fixes, a model.
+- **Showed as:** The script of a database of PostgreSQL 15 stopped at `streaming = parallel`, before the materialized views.
+- **Cause:** [Adding subscriptions](restore-lacks-subscriptions-and-a-later-stores-roles.md) caused it. They had `pg_dump`'s text, with the options of their store's version.
+- **Fix:** The backup writes them itself. The restore leaves out, with a warning, the options that its server lacks and an owner that it refuses. Any other error waits for the end.
+- **Test:** `tools/backup-stops-at-a-newer-stores-subscription.py`.

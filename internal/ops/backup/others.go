@@ -14,19 +14,17 @@ import (
 
 // extras are what a store can have of its own beside its tables, from a direct client or a carried feed.
 type extras struct {
-	largeObjects  []uint32 // in order
-	publications  []string
-	subscriptions []string
-	roles         []string
-	holders       []string // the roles that own something in the database, or have a privilege there
+	largeObjects []uint32 // in order
+	publications []string
+	roles        []string
+	holders      []string // the roles that own something in the database, or have a privilege there
 }
 
 func (src *source) extras(ctx context.Context) (e extras, _ error) {
 	err := src.conn.QueryRow(ctx, `SELECT ARRAY(SELECT oid FROM pg_largeobject_metadata ORDER BY 1), ARRAY(SELECT pubname::text FROM pg_publication),
-		ARRAY(SELECT subname::text FROM pg_subscription JOIN pg_database d ON d.oid = subdbid WHERE datname = current_database()),
 		ARRAY(SELECT rolname::text FROM pg_roles WHERE rolname !~ '^(pg_|cleave$|cleave_)'),
 		ARRAY(SELECT DISTINCT pg_get_userbyid(refobjid)::text FROM pg_shdepend JOIN pg_database d ON d.oid = dbid WHERE datname = current_database() AND deptype IN ('o', 'a'))`).
-		Scan(&e.largeObjects, &e.publications, &e.subscriptions, &e.roles, &e.holders)
+		Scan(&e.largeObjects, &e.publications, &e.roles, &e.holders)
 	return e, err
 }
 
@@ -46,13 +44,13 @@ func (m moment) writeOthers(ctx context.Context, c *config.Cluster, out io.Write
 				return "", fmt.Errorf("store %s and another each have a large object %d, and one database cannot; give one of them another number", src.store.Name, oid)
 			}
 		}
-		for kind, names := range map[string][2]*[]string{"publications": {&own.publications, &all.publications}, "subscriptions": {&own.subscriptions, &all.subscriptions}} {
-			if i := slices.IndexFunc(*names[0], func(name string) bool { return slices.Contains(*names[1], name) }); i >= 0 {
-				sum.warn("the %s of store %s are left out, because another store has one named %s too", kind, src.store.Name, (*names[0])[i])
-				*names[0] = nil
+		for _, name := range own.publications {
+			if slices.Contains(all.publications, name) {
+				sum.warn("the publications of store %s are left out, because another store has one named %s too", src.store.Name, name)
+				own.publications = nil
 			}
-			*names[1] = append(*names[1], *names[0]...)
 		}
+		all.publications = append(all.publications, own.publications...)
 		roles := slices.DeleteFunc(own.roles, func(name string) bool { return slices.Contains(all.roles, name) })
 		settings, err := src.writeRoles(ctx, out, roles, own.holders)
 		if err != nil {
@@ -89,15 +87,12 @@ func (src *source) writeRoles(ctx context.Context, out io.Writer, names, holders
 }
 
 func (src *source) writeExtras(ctx context.Context, c *config.Cluster, out io.Writer, own extras) error {
-	if len(own.largeObjects)+len(own.publications)+len(own.subscriptions) == 0 {
+	if len(own.largeObjects)+len(own.publications) == 0 {
 		return nil
 	}
 	options := []string{"--exclude-table-data=*.*"}
 	if len(own.publications) == 0 {
 		options = append(options, "--no-publications")
-	}
-	if len(own.subscriptions) == 0 {
-		options = append(options, "--no-subscriptions")
 	}
 	archive, err := src.dumpUnlocked(ctx, c, options...)
 	if err != nil {

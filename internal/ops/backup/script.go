@@ -52,8 +52,9 @@ func (m moment) write(ctx context.Context, c *config.Cluster, out *bufio.Writer,
 	roles, customSettings, errRoles := seed.RoleScript(ctx, first.conn)
 	takeBack, viewsPath, errPaths := lendPaths(ctx, first.conn, given, archive, sum)
 	views, errViews := m.filledViews(ctx)
+	subscriptions, errSubscriptions := m.subscriptions(ctx, sum)
 	beforeRows, afterRows, triggers, err := archive.Split(ctx)
-	if err := errors.Join(errRoles, errPaths, errViews, err); err != nil {
+	if err := errors.Join(errRoles, errPaths, errViews, errSubscriptions, err); err != nil {
 		return err
 	}
 	fmt.Fprintf(out, header+"%s", sum.Moment.Format(time.RFC3339), db.locale, m.encoding(), roles)
@@ -75,7 +76,7 @@ func (m moment) write(ctx context.Context, c *config.Cluster, out *bufio.Writer,
 	if db.major >= 17 { // which has filled its views with no search_path
 		slices.Reverse(ending)
 	}
-	fmt.Fprint(out, emptyPath, db.publications, "SET row_security = on;\n", strings.Join(ending, ""), customSettings, othersSettings)
+	fmt.Fprint(out, emptyPath, db.publications, subscriptions, "SET row_security = on;\n", strings.Join(ending, ""), customSettings, othersSettings)
 	err = archive.Script(ctx, out, triggers)
 	fmt.Fprint(out, emptyPath, block(sameMeaningsSQL, literal.Text(db.meanings), db.major), unfilledSQL)
 	return err

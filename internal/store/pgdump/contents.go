@@ -122,7 +122,7 @@ const (
 var (
 	privileges    = regexp.MustCompile(`^(DEFAULT )?ACL `)
 	eventTriggers = regexp.MustCompile(`^((COMMENT|SECURITY LABEL) - )?EVENT TRIGGER `)
-	extras        = regexp.MustCompile(`^(BLOBS? |((COMMENT|SECURITY LABEL|ACL) - )?(PUBLICATION|SUBSCRIPTION|LARGE OBJECTS?) )`)
+	extras        = regexp.MustCompile(`^(BLOBS? |((COMMENT|SECURITY LABEL|ACL) - )?(PUBLICATION|LARGE OBJECTS?) )`)
 )
 
 func (e entry) pass() int {
@@ -177,7 +177,7 @@ func (a *Archive) Follow(class, oid uint32, sql string) (found bool) {
 // Whole returns every entry.
 func (a *Archive) Whole() Part { return a.entries }
 
-// Extras returns the large objects, publications and subscriptions.
+// Extras returns the large objects and the publications.
 func (a *Archive) Extras() Part {
 	return slices.DeleteFunc(slices.Clone(a.entries), func(e entry) bool { return !extras.MatchString(e.rest) })
 }

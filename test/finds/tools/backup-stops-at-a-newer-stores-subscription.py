@@ -1,5 +1,4 @@
 #!/usr/bin/python3
-# Expected to fail.
 """The database runs PostgreSQL 15, and a group has moved to a store of 18, where a subscription fills its table. `cleave backup` exits 0. Its script
 does not restore into the database's own version: it stops at CREATE SUBSCRIPTION, before the materialized views and event triggers. No fault is needed.
 CONTROL=1 leaves the subscription out.
