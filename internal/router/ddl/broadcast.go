@@ -181,10 +181,13 @@ func (b *broadcast) changeOther(p *txn.Participant) error {
 			return err
 		}
 	}
+	if elsewhere.SQL, err = b.forTablespacesOf(p, elsewhere.SQL, false); err != nil {
+		return err
+	}
 	queries := []wire.Query{elsewhere}
 	if tree, _ := b.r.Tree(); tree.GetCreateFunctionStmt() != nil && b.HasTemporary() { // which its body may name
 		queries = []wire.Query{{SQL: `SET LOCAL check_function_bodies = off`}, elsewhere}
-	} else if detachOf(tree) != nil && slices.Contains(b.finalized, p.Store) {
+	} else if elsewhere.SQL == "" || detachOf(tree) != nil && slices.Contains(b.finalized, p.Store) {
 		queries = nil
 	}
 	if err = b.despiteCopies(p, b.r, func() error { return b.exec(b.Tx.Tx, p, queries...) }); err != nil {

@@ -134,6 +134,8 @@ func (k *Keeper) Set(r *state.Request, inside func(*txn.Participant, *state.Requ
 	p := tx.Participant(k.NearestStore())
 	if r.Name == "seed" {
 		return inside(p, r)
+	} else if namesTablespaces(r) {
+		p = tx.Participant(k.Stores.First())
 	}
 	queries, resets := []wire.Query{r.Plain()}, isReset(r)
 	if resets {
@@ -150,6 +152,9 @@ func (k *Keeper) Set(r *state.Request, inside func(*txn.Participant, *state.Requ
 		return "", err
 	}
 	k.noteSet(p, r)
+	if queries[0], err = k.forAnyStore(p, r, queries[0]); err != nil {
+		return "", err
+	}
 	for _, q := range queries {
 		l := state.Logged{Query: q, Locals: []string{r.Name}, Resets: resets}
 		if !r.Local {

@@ -1,5 +1,4 @@
 #!/usr/bin/python3
-# Expected to fail.
 """The database has tablespaces from before a move, and tables in them, which the new store lacks. Each way to name one must do what it does in one PostgreSQL."""
 import os
 import shutil
@@ -41,6 +40,11 @@ SELECT n FROM orders
 SHOW default_tablespace
 RESET ALL
 BEGIN; SET LOCAL default_tablespace = other; CREATE TABLE by_local (n int); COMMIT
+BEGIN; UPDATE orders SET n = 2; SET default_tablespace = other; UPDATE orders SET n = 3; CREATE TABLE by_block (n int); COMMIT
+CREATE TABLE after_block (n int)
+SET default_tablespace = typo
+RESET default_tablespace
+BEGIN; SET LOCAL temp_tablespaces = cold; SET TRANSACTION ISOLATION LEVEL REPEATABLE READ; SELECT n FROM orders; COMMIT
 DROP TABLESPACE other
 DROP TABLESPACE typo
 DROP TABLESPACE IF EXISTS typo
