@@ -34,6 +34,16 @@ func (x *Executor) noteOutside(r *state.Request) {
 	}
 }
 
+// refuseSecondRun fails a try that may have done such work since an earlier count.
+func (x *Executor) refuseSecondRun(since int, cause error) error {
+	if x.outside.count == since {
+		return nil
+	}
+	e := sqlstate.Errorf(sqlstate.Retry, "the statement was rolled back, and is not run again because it uses %s, which acts outside the transaction", x.outside.last)
+	e.Detail, e.Hint = cause.Error(), "Find out whether that has had its effect before you retry."
+	return e
+}
+
 // readyOutside comes before a statement runs. A client that missed its slot on a new primary would make another, and skip events.
 func (x *Executor) readyOutside(r *state.Request, homes []*store.Store) error {
 	if x.HasOrigin() && (r.Commits && r.Alone || r.State.AsksOrigin) && homes[0].Index != 0 {

@@ -84,6 +84,7 @@ func (x *Executor) Leave(call *Call) {
 type try struct {
 	request  state.Request
 	output   reply.Mark
+	outside  int       // see noteOutside
 	failedAt time.Time // of the first that had to wait
 }
 
@@ -103,8 +104,9 @@ func Run[C any](x *Executor, call *Call, c C, choose func(C) Program[C]) (string
 		switch program[at].Restart {
 		case AtBegin:
 			last.transaction.request, last.transaction.output, last.statement.failedAt = *call.Request, x.Out.Mark(), time.Time{}
+			last.transaction.outside = x.outside.count
 		case AtSteps:
-			last.statement.request = *call.Request
+			last.statement.request, last.statement.outside = *call.Request, x.outside.count
 			fallthrough
 		case AtRouting:
 			last.statement.output = x.Out.Mark()
@@ -155,7 +157,11 @@ func (x *Executor) restarts(call *Call, last *tries, at Restart) bool {
 
 // goBack takes back a try's output, waits, and gives the statement the plan of the latest catalog.
 func (x *Executor) goBack(r *state.Request, last *try, again *AgainError, to Restart) (err error) {
-	if x.Out.Retract(last.output); again.Waits {
+	x.Out.Retract(last.output)
+	if err := x.refuseSecondRun(last.outside, again.Cause); err != nil {
+		return err
+	}
+	if again.Waits {
 		if last.failedAt = cmp.Or(last.failedAt, time.Now()); !x.Tx.PauseSince(last.failedAt) {
 			return again.Cause
 		}

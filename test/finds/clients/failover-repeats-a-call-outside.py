@@ -1,5 +1,4 @@
 #!/usr/bin/python3
-# Expected to fail.
 """A failover interrupts two lone inserts. The trigger of one has called another server by dblink, which happens once, or else its client gets an error.
 The other's trigger has ordinary dynamic SQL, and its client notices nothing. CONTROL=1 leaves the fault out."""
 import pathlib
