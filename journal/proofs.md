@@ -39,7 +39,7 @@ Up to 8 MB is still compared first, whatever the grade.
 At first no change of layout was pressing, and [a ninth bug](bugs/keyless-rows-doubled-by-tsquery-default.md) was handed over unseen (N9). What is left unawaited cannot change a row.
 Such DDL writes no tuple. The one value that it stores is a new column's fill, which the flip compares. The outbox of a table with a key holds no values, and a change of the key's
 meaning is a reload. The relay reads and writes whole rows under a lock, and only if both stores' layouts are still those that it has paired. So the DDL leaves the copy as sound as any
-batch does, and batches are not compared before a flip either.
+batch does, and each batch [checks itself](#nothing-is-trusted-unseen).
 
 ## The follower has the last word
 
@@ -57,3 +57,33 @@ Declining costs a sound flip one query. The other ways to change a copy go throu
 
 `test/finds/moves/nothing-is-lost-at-any-step.py` brings them about on a cluster, with the mover or a router paused at each of about 30 points, and compares the rows with the writers' own record.
 At 43e2907f it loses a whole table.
+
+## Nothing is trusted unseen
+
+Outside tests then had five more ways to a wrong copy, and verification saw none. Each was a case that a list lacked, in a place that trusted whatever it did not list.
+
+**Batches.** Nothing looked at a row after the first verification. Now each piece ends, in both stores and in the messages that it sends anyway, with the count and the sum of the hashes of its rows.
+
+| Option | Why not |
+| --- | --- |
+| Compare all of a batch's keys after its last piece | It would also see one piece undo another's work. But it adds a round trip to each flip's stall, and one more step for DDL to fail. |
+| Fail the piece on a difference | It would fail again for good. A doubt commits with the position, keeps flips out, and leads to a report that names the rows. |
+| Verify the whole group before each flip | Hours, just when a way back is needed. |
+
+The check cannot see a key that finds no row in either store. That is left to the rule for types. A table with no key has no rows to look up: a change that finds no row casts doubt already, and its generated values are now always the owner's.
+
+**Types.** Verification hashes the text that the copy carries, so it cannot judge that text. Only listed types are trusted now, and any other value is printed, read back and compared byte for byte where it is stored.
+
+| Option | Why not |
+| --- | --- |
+| Refuse every type that is not listed | It would stop the moves of every extension's type that nobody has looked at, and of every `jsonpath`, though nearly all their values read back. |
+| Carry the stored bytes | A function that makes a value of any bytes would have to be open to a confined table's owner, and a newer version's bytes may mean nothing to an older one. |
+| Try PostGIS's boxes too | Their input functions leave bytes unset, so equal values differ. They are refused. |
+
+Reading the contrib types' output for the list turned up one more: an `issn` prints without its issue's number.
+
+**Generated values.** To carry every stored one would be right by construction, but a carried table's writers take turns, and large tables often have a `tsvector`. So one is carried unless it calls only immutable built-in functions that print nothing. The batches' check is the net under that rule.
+
+**Indexes.** DDL suspended an index by a look at the table's load that was neither locked nor, at `REPEATABLE READ`, current. It now locks the load, or gets `40001`. Whatever else may leave an index suspended, `cleave.take_over` declines the group.
+
+`test/finds/moves/random-tables-arrive-whole.py` draws tables of every type in `pg_type`, and fails for a type that it has no values of.

@@ -6,4 +6,4 @@
 - **Fix:** The manual's steps pause the writers, and read only from an owner. `reverse` is refused as a flip is, and `cleave status` warns of a feed that reads a follower.
 - **Test:** `test/finds/moves/feed-loses-events-after-reverse.py`
 - **Not chosen:** Keeping the relay's writes out of a follower's feed would let one reader follow both stores with no pause. A replication origin does that only from PostgreSQL 16, and only if the subscriber asks. Switching the publication's rows at the hand-over adds catalog writes to the stall, and does nothing for other plugins.
-- **Left:** A direct client may still publish a follower's table, with a warning, because earlier manuals told it to.
+- **Later:** A direct client can no longer publish a follower's table.

@@ -73,7 +73,7 @@ var leaving = map[string][2]string{
 	slot: {"It may decode every table, and would get only merged changes of the group's, and then none, with no error.",
 		"Flip with --force, if its reader has no use for these tables, or will read them from the new owner." + seeManual},
 	subscription: {"It writes to tables of the group in this store, where nobody would read them.",
-		"Disable it, flip with --force, and create it in the new owner from the same slot, with copy_data off. Carry its origin's position over before you enable it." + seeManual},
+		"Disable it, flip with --force, and create it in the new owner from the same slot, with copy_data off. With the same CONNECTION, its origin's position is carried over." + seeManual},
 }
 
 func leftFeeds(ctx context.Context, owner *store.Store, group int) (findings []Finding, err error) {
@@ -91,6 +91,9 @@ func (m *move) checkFeeds(ctx context.Context) error {
 	}
 	m.report.Findings = append(m.report.Findings, findings...)
 	ahead, err := readFeeds(ctx, m.target, func(f Feed) bool { return f.Group == m.group && f.Kind == publication && !f.Owned && !f.Moving })
+	if err == nil && len(ahead) == 0 {
+		ahead, err = m.awaitingPublications(ctx)
+	}
 	for _, f := range ahead {
 		m.add(Finding{
 			Verdict: BlocksMove, Kind: f.Kind, Subject: f.Name, Action: "Have it list only the tables that the store owns, and add these after the flip.",
@@ -98,6 +101,24 @@ func (m *move) checkFeeds(ctx context.Context) error {
 		})
 	}
 	return err
+}
+
+// awaitingPublications returns those of a target that has none of the group's tables yet, and would publish them once they are made.
+func (m *move) awaitingPublications(ctx context.Context) ([]Feed, error) {
+	db, err := m.target.Pool(ctx)
+	if err != nil {
+		return nil, err
+	}
+	var schemas, names []string
+	for _, r := range m.Relations {
+		if m.moves(r) && r.HasRows() {
+			schemas, names = append(schemas, r.Schema), append(names, r.Name)
+		}
+	}
+	rows, _ := db.Query(ctx, `SELECT DISTINCT '`+publication+`' AS kind, pubname::text AS name FROM pg_publication p, unnest($1::name[], $2::name[]) t (schema, name)
+		WHERE cleave.relation(schema, t.name) IS NULL AND (puballtables OR p.oid IN (SELECT publication FROM cleave.whole_publications)
+			OR p.oid IN (SELECT pnpubid FROM pg_publication_namespace JOIN pg_namespace n ON n.oid = pnnspid WHERE nspname = schema)) ORDER BY 2`, schemas, names)
+	return pgx.CollectRows(rows, pgx.RowToStructByNameLax[Feed])
 }
 
 // Reverse returns a BlockedError if a group would leave logical replication behind in its owner.

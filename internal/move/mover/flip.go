@@ -182,6 +182,9 @@ func (l *leg) preflight(ctx context.Context, asked Job) error {
 	if name, err := fence.RunningSubscription(ctx, db, l.id); err != nil || name != "" {
 		return cmp.Or[error](err, &cutover.RefusalError{Err: fmt.Errorf("subscription %s still writes to the group in store %s; disable it first", name, l.owner.Name)})
 	}
+	if err := feed.CarryPositions(ctx, l.id, l.owner, l.follower); err != nil {
+		return err
+	}
 	return l.prove(ctx, asked)
 }
 

@@ -289,11 +289,11 @@ func (s *session) copyChunk(t *table, l *load, c chunk) (rows int64, err error) 
 			return exec(s.ctx, target, l.require()) // fails, and so stops the other chunks
 		}
 		s.options.at("backfill/chunk-snapshot")
-		piped, _, err := s.pipe(source, t.copyOut(l.pages(c)), target, `BEGIN; `+t.openTarget()+s.inserting(t, t.copyIn()))
+		piped, err := s.pipe(source, t.copyOut(l.pages(c)), target, `BEGIN; `+t.openTarget()+s.inserting(t, t.copyIn()))
 		if err != nil {
 			return err
 		}
-		rows = piped[0].rows
+		rows = piped.copies[0].rows
 		if err := exec(s.ctx, source, `COMMIT; `+store.SyncSQL); err != nil {
 			return err
 		}
@@ -345,6 +345,7 @@ func (s *session) finishTable(t *table, l *load) error {
 		}
 		s.analyzed.Store(l.Generation, true)
 	}
+	s.options.at("backfill/analyzed")
 	if err := s.settleMost(t, l); err != nil {
 		return err
 	}
@@ -354,15 +355,17 @@ func (s *session) finishTable(t *table, l *load) error {
 			handOver = l.require() + fmt.Sprintf(`SELECT cleave.forget_load(%d); `, l.Relation)
 		}
 		s.loads = nil
-		return s.write(l.openIndexed(t) + s.inserting(t, t.settle(true)) + handOver)
+		return s.write(l.openIndexed(t) + s.inserting(t, t.settle(true)) + handOver + l.requireIndexed()) // the hand-over waits for DDL that suspends one
 	})
 }
 
 // latest is the table as the relay last saw it, so that a step does not fail for DDL that came before it began. DDL that gives it another key starts its load again.
 func (s *session) latest(t *table) *table { return cmp.Or(s.schema.Load().byTarget[t.target.OID], t) }
 
-func (l *load) openIndexed(t *table) string {
-	return t.openTarget() + l.require() + fmt.Sprintf(`SELECT cleave.require_indexed(%d); `, l.Relation)
+func (l *load) openIndexed(t *table) string { return t.openTarget() + l.require() + l.requireIndexed() }
+
+func (l *load) requireIndexed() string {
+	return fmt.Sprintf(`SELECT cleave.require_indexed(%d); `, l.Relation)
 }
 
 // analyzeParents gives partitioned tables the statistics that autovacuum never gathers.

@@ -6,6 +6,7 @@ import (
 	"maps"
 	"slices"
 	"strings"
+	"sync"
 	"sync/atomic"
 
 	"github.com/jackc/pgx/v5"
@@ -14,9 +15,10 @@ import (
 
 const (
 	replayKeys   = 20_000 // missing keys that one batch reads again
-	reloadChunks = 4      // a larger table is reloaded by the backfill, and a smaller one within the batch
+	reloadChunks = 4      // that one batch reloads by itself; other tables are left to the backfill
 
-	smallBatch = 1000 // outbox entries
+	smallBatch  = 1000 // outbox entries
+	parkedBytes = 64   // of a row in cleave.parked, beside its key
 
 	// Each worker's transaction costs both stores about as much as a few hundred rows, so a batch that nobody waits for has few.
 	workerKeys   = 2000
@@ -33,6 +35,7 @@ type batch struct {
 	reloads  []uint32 // the source's OIDs of the tables that must be read again whole
 	entries  int64    // in the outbox
 	keys     int
+	reloaded int64        // bytes
 	parksAll bool         // see backlog.go
 	awaited  bool         // as by a flip
 	width    int          // how many workers it may have
@@ -45,6 +48,8 @@ type batch struct {
 	spilled    []*table          // the keyless tables whose changes wait in cleave.parked
 	backlogged map[*table]bool   // the tables whose changes are parked only because all are
 	updated    map[*table]bool   // see inplace.go
+	mistaken   sync.Map          // see digest.go
+	tallies    strings.Builder   // the statements for keyless tables, which come before those
 	ending     strings.Builder   // statements for the end of the lead transaction
 	loadsMoved bool
 }
@@ -73,18 +78,35 @@ func (b *batch) apply() error {
 	}
 	b.options.at("relay/applied")
 	for _, t := range b.spilled {
-		b.ending.WriteString(t.openTarget() + b.inserting(t, t.settle(true)))
+		b.tallies.WriteString(t.openTarget() + b.inserting(t, t.settle(true)))
 	}
+	if err := b.tallyYielding(); err != nil {
+		return err
+	}
+	b.doubtMistaken()
 	begin := ""
 	if b.to.lead.PgConn().TxStatus() == 'I' {
 		begin = `BEGIN; `
 	}
-	err := exec(b.ctx, b.to.lead, begin+b.ending.String()+
+	err := exec(b.ctx, b.to.lead, begin+b.tallies.String()+b.ending.String()+
 		fmt.Sprintf(`SELECT cleave.advance_stream(%d, '%s', '%s'); `, b.group, b.applied, b.snapshot)+b.commit())
 	if b.loadsMoved {
 		b.loads = nil
 	}
 	return err
+}
+
+// tallyYielding applies the keyless tables' changes ahead of the batch's last message, since they may take a scan of each table, and have to give way to DDL.
+// A small batch that a flip waits for is spared the round trip.
+func (b *batch) tallyYielding() error {
+	if b.tallies.Len() == 0 || b.awaited && b.entries < smallBatch {
+		return nil
+	}
+	defer b.tallies.Reset()
+	if err := b.beginLead(); err != nil {
+		return err
+	}
+	return b.yielding(b.to, b.to.lead, 0, func() error { return exec(b.ctx, b.to.lead, b.tallies.String()) })
 }
 
 func (b *batch) beginLead() error {
@@ -133,7 +155,7 @@ func (b *batch) route(p piece) error {
 	case b.parksAll:
 		return b.parkAsBacklog(p)
 	case t.keyless() && p.whole:
-		b.ending.WriteString(t.openTarget() + b.inserting(t, t.tallyPiece(p)))
+		b.tallies.WriteString(t.openTarget() + b.inserting(t, t.tallyPiece(p)))
 	case t.keyless():
 		if !slices.Contains(b.spilled, t) {
 			b.spilled = append(b.spilled, t)
@@ -174,18 +196,26 @@ func (b *batch) replaceTogether(pieces []piece) {
 		slices.SortFunc(pieces, func(a, b piece) int { return cmp.Compare(a.table.target.OID, b.table.target.OID) }) // some take turns
 		for _, p := range pieces {
 			t, among := p.table, p.table.keyAmong(p.keys)
-			out.WriteString(t.openSource() + t.copyOut(among))
-			in.WriteString(t.openTarget() + t.asOwner(t.target, t.delete(among)) + b.inserting(t, t.copyIn()))
+			out.WriteString(t.openSource() + t.copyOut(among) + t.digest(t.source, among))
+			in.WriteString(t.openTarget() + t.asOwner(t.target, t.delete(among)) + b.inserting(t, t.copyIn()) + t.digest(t.target, among))
 		}
-		piped, _, err := b.pipe(source, beginAt(b.exported)+byIndex+out.String()+`COMMIT`, target, beginPiece+in.String()+b.commit())
-		for i, c := range piped {
+		piped, err := b.pipe(source, beginAt(b.exported)+byIndex+out.String()+`COMMIT`, target, beginPiece+in.String()+b.commit())
+		for i, c := range piped.copies {
 			pieces[i].table.noteSize(c)
+		}
+		if err == nil {
+			b.compareDigests(pieces, piped)
 		}
 		return err
 	})
 }
 
 func (b *batch) park(p piece) error {
+	if l := b.loads[p.table.target.OID]; b.parking(p.table) && !l.isBacklog() {
+		for _, key := range p.keys {
+			b.parked.Add(int64(len(key)) + parkedBytes)
+		}
+	}
 	if err := b.beginLead(); err != nil {
 		return err
 	}
@@ -209,17 +239,36 @@ func (b *batch) reload(t *table) error {
 	if err := b.from.pool.QueryRow(b.ctx, `SELECT coalesce(pg_table_size($1::oid), 0)`, t.source.OID).Scan(&size); err != nil {
 		return err
 	}
-	if b.loads[t.target.OID] != nil || size > reloadChunks*b.options.chunkBytes {
+	if fits, err := b.mayReload(t, size); err != nil {
+		return err
+	} else if !fits {
 		delete(b.loads, t.target.OID) // its missing keys are of no use now
 		b.loadsMoved = true
-		fmt.Fprintf(&b.ending, `SELECT cleave.restart_load(%d, %d); `, b.group, t.target.OID)
+		fmt.Fprintf(&b.ending, `SELECT cleave.keep_captured(%[2]d), cleave.restart_load(%[1]d, %[2]d); `, b.group, t.target.OID)
 		return nil
 	}
 	return b.withPair(func(source, _ *pgx.Conn) error {
-		_, _, err := b.pipe(source, beginAt(b.exported)+t.openSource()+t.copyOut("true"),
+		_, err := b.pipe(source, beginAt(b.exported)+t.openSource()+t.copyOut("true"),
 			b.to.lead, t.openTarget()+b.emptying(t)+b.inserting(t, t.copyIn()))
 		return err
 	})
+}
+
+// mayReload says whether the batch can copy a table itself. Beyond a trifle, that heeds the operator's limit and the target's disk.
+func (b *batch) mayReload(t *table, bytes int64) (bool, error) {
+	total := b.reloaded + bytes
+	if b.loads[t.target.OID] != nil || total > reloadChunks*b.options.chunkBytes || total > trifle && b.throttle.rowsPerSecond() > 0 {
+		return false, nil
+	}
+	if total > trifle {
+		lack, err := b.claimRoom(2 * bytes)
+		if err != nil || lack > 0 {
+			return false, err
+		}
+		b.room.release(2 * bytes)
+	}
+	b.reloaded = total
+	return true, nil
 }
 
 // replay reads again some of the keys that changed while their tables were being copied.

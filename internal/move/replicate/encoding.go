@@ -22,7 +22,7 @@ func (l *layout) Scan(src any) error {
 	for _, columns := range [][]column{l.Columns, l.Key} {
 		for i := range columns {
 			c := &columns[i]
-			texts = append(texts, &c.Name, &c.Declared, &c.Type, &c.Print, &c.Equals, c.Fill)
+			texts = append(texts, &c.Name, &c.Declared, &c.Type, &c.Print, &c.Equals, &c.Operand, &c.Collation, c.Fill)
 		}
 	}
 	for _, text := range texts {

@@ -59,12 +59,14 @@ func (b *batch) update(p piece) {
 	t := p.table
 	b.start(func(source, target *pgx.Conn) error {
 		b.options.at("relay/piece")
-		piped, inserted, err := b.pipe(source, beginAt(b.exported)+byIndex+t.openSource()+t.copyOut(t.keyAmong(p.keys))+`COMMIT`,
-			target, beginPiece+t.openTarget()+b.inserting(t, t.update(p.keys))+b.commit())
+		among := t.keyAmong(p.keys)
+		piped, err := b.pipe(source, beginAt(b.exported)+byIndex+t.openSource()+t.copyOut(among)+t.digest(t.source, among)+`COMMIT`,
+			target, beginPiece+t.openTarget()+b.inserting(t, t.update(p.keys))+t.digest(t.target, among)+b.commit())
 		rest := func(d time.Duration) { b.replaceUntil.Store(t.target.OID, time.Now().Add(d)) }
 		switch {
 		case err == nil:
-			if t.noteSize(piped[0]); 2*inserted > piped[0].rows {
+			b.compareDigests([]piece{p}, piped)
+			if t.noteSize(piped.copies[0]); 2*piped.inserted > piped.copies[0].rows {
 				rest(afterInserts)
 			}
 		case endsSession(err):
@@ -81,7 +83,7 @@ func (b *batch) update(p piece) {
 
 // update takes a COPY of the source's rows for some keys. They pass through a table that lasts with the connection. It has none of the
 // application's types, since DDL on those would reach it. Tables with the same columns share one. It is emptied by hand, because
-// ON COMMIT would lock and truncate all of the connection's at each commit.
+// ON COMMIT would lock and truncate all of the connection's at each commit. The subquery fixes the order of the join, whatever the statistics say.
 func (t *table) update(keys []string) string {
 	own := func(c column) bool { return strings.Contains(c.Type, ".") }
 	declared := list(t.stored(), ", ", func(_ int, c column) string {
@@ -97,15 +99,11 @@ func (t *table) update(keys []string) string {
 		}
 		return "c." + c.Name
 	}
-	match := list(t.Key, " AND ", func(_ int, c column) string {
-		if c.Collation != "" {
-			return fmt.Sprintf(`t.%s::%s %s (c.%[1]s COLLATE %[4]s)`, c.Name, c.Type, c.Equals, c.Collation)
-		}
-		return fmt.Sprintf(`t.%s::%s %s c.%[1]s`, c.Name, c.Type, c.Equals)
-	})
+	match := list(t.Key, " AND ", func(_ int, c column) string { return c.equals("c." + c.Name) })
 	return fmt.Sprintf(`SELECT cleave.temporary_ddl(%[2]s) WHERE to_regclass('%[1]s') IS NULL; COPY %[1]s FROM STDIN %[3]s; %[4]s
 		SET LOCAL enable_hashjoin = off; SET LOCAL enable_mergejoin = off;
-		WITH kept AS (UPDATE ONLY %[5]s t SET (%[6]s) = ROW(%[7]s) FROM %[1]s c WHERE %[8]s RETURNING c.ctid)
+		WITH kept AS (UPDATE ONLY %[5]s t SET (%[6]s) = ROW(%[7]s)
+			FROM %[1]s c, LATERAL (SELECT t.ctid FROM ONLY %[5]s t WHERE %[8]s OFFSET 0) found WHERE t.ctid = found.ctid RETURNING c.ctid)
 		INSERT INTO %[5]s (%[9]s) OVERRIDING SYSTEM VALUE SELECT %[10]s FROM %[1]s c WHERE c.ctid NOT IN (TABLE kept);
 		SELECT cleave.temporary_ddl('TRUNCATE %[1]s') WHERE pg_table_size('%[1]s') > %[11]d; DELETE FROM %[1]s; `,
 		came, literal.Text(fmt.Sprintf(`CREATE TABLE %s (%s)`, came, declared)), t.copyFormat(),

@@ -16,19 +16,27 @@ const pipeBytes = 60 << 10
 
 type copySize struct{ rows, bytes int64 }
 
+// carried is what a pipe has done.
+type carried struct {
+	copies     []copySize
+	inserted   int64 // by the target's INSERTs
+	read, held digests
+}
+
 // pipe sends one message to each store, and feeds each COPY in the target's from the matching one in the source's. It
 // waits for no reply in between, so many tables cost one round trip. If the source fails, so does the target, which
-// drops whatever follows an error. It returns what each COPY has carried, and the rows of the target's INSERTs.
-func (s *session) pipe(source *pgx.Conn, out string, target *pgx.Conn, in string) (copies []copySize, inserted int64, err error) {
+// drops whatever follows an error.
+func (s *session) pipe(source *pgx.Conn, out string, target *pgx.Conn, in string) (did carried, err error) {
 	var next copySize
 	from, to := &sender{conn: source.PgConn().Conn()}, &sender{conn: target.PgConn().Conn()}
 	defer context.AfterFunc(s.ctx, func() { _, _ = from.conn.Close(), to.conn.Close() })()
 	var applying errgroup.Group
 	applying.Go(func() error {
 		return receive(target.PgConn(), func(m pgproto3.BackendMessage) {
+			did.held.collect(m)
 			if done, ok := m.(*pgproto3.CommandComplete); ok {
 				if tag := pgconn.NewCommandTag(string(done.CommandTag)); tag.Insert() {
-					inserted += tag.RowsAffected()
+					did.inserted += tag.RowsAffected()
 				}
 			}
 		})
@@ -47,15 +55,17 @@ func (s *session) pipe(source *pgx.Conn, out string, target *pgx.Conn, in string
 		case *pgproto3.CommandComplete:
 			if tag := string(m.CommandTag); strings.HasPrefix(tag, "COPY") {
 				next.rows = pgconn.NewCommandTag(tag).RowsAffected()
-				copies, next = append(copies, next), copySize{}
+				did.copies, next = append(did.copies, next), copySize{}
 			}
+		default:
+			did.read.collect(m)
 		}
 	})
 	if readErr != nil {
 		to.send(&pgproto3.CopyFail{Message: "the source failed"})
 	}
 	err = cmp.Or(readErr, s.check(applying.Wait()), s.ctx.Err())
-	return copies, inserted, err
+	return did, err
 }
 
 // sender writes to a connection that another goroutine may be reading. After a failure it hangs up, which that one sees.

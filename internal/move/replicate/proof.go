@@ -122,9 +122,9 @@ func (s *session) dropDoubts(all doubts) error {
 	return nil
 }
 
-// requireCaptured fails if the stream lacks one of the group's tables.
+// requireCaptured fails if the stream lacks one of the group's tables, or cannot vouch for one.
 func (s *session) requireCaptured() error {
-	const sql = `SELECT cleave.require_captured($1)`
+	const sql = `SELECT cleave.require_captured($1), cleave.doubt_forgotten_indexes($1)`
 	_, ours := s.from.pool.Exec(s.ctx, sql, s.group)
 	_, theirs := s.to.pool.Exec(s.ctx, sql, s.group)
 	return cmp.Or(ours, theirs)

@@ -44,7 +44,7 @@ func (s *session) relayLoop() {
 		if err != nil || time.Since(trimmed) > trimEvery {
 			trimmed, err = time.Now(), cmp.Or(err, s.inTurn(s.trim))
 		}
-		if err == nil {
+		if err = cmp.Or(err, s.awaitRoomToPark()); err == nil {
 			retry.Reset()
 		} else if s.ctx.Err() == nil {
 			s.report(err)

@@ -40,11 +40,7 @@ func (s *session) awaitRoom(ctx context.Context, bytes int64) (done func(), err 
 	for waited := false; ; waited = true {
 		lack, err := s.claimRoom(need)
 		if err != nil || lack <= 0 {
-			return func() {
-				r.mu.Lock()
-				defer r.mu.Unlock()
-				r.promised -= need
-			}, err
+			return func() { r.release(need) }, err
 		}
 		if !waited {
 			defer s.meter.noteCramped("")
@@ -54,6 +50,26 @@ func (s *session) awaitRoom(ctx context.Context, bytes int64) (done func(), err 
 			return nil, context.Cause(ctx)
 		}
 	}
+}
+
+func (r *room) release(bytes int64) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.promised -= bytes
+}
+
+// awaitRoomToPark holds the relay back, after a batch that has parked changes for a copy, while the target has no room for as many again.
+// They wait in the owner's outbox instead, which has a cap.
+func (s *session) awaitRoomToPark() error {
+	bytes := s.parked.Swap(0)
+	if bytes == 0 {
+		return nil
+	}
+	done, err := s.awaitRoom(s.ctx, bytes)
+	if err == nil {
+		done()
+	}
+	return s.check(err)
 }
 
 func (s *session) claimRoom(need int64) (lack int64, err error) {

@@ -30,6 +30,7 @@ type session struct {
 	wake     chan struct{} // tells the backfill that there is a new load
 	analyzed sync.Map      // the generations of the loads that have their statistics
 	room     room
+	parked   atomic.Int64        // bytes that batches have parked for copies, and not yet found room for
 	builds   *semaphore.Weighted // of indexes
 
 	replaceUntil sync.Map // the time until which each of the target's tables is not updated in place

@@ -1,6 +1,7 @@
 package replicate
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 
@@ -106,18 +107,27 @@ func (t *table) keyPart(key string, i int) string {
 	if len(t.Key) > 1 {
 		key = fmt.Sprintf(`(%s::text[])[%d]`, key, i+1)
 	}
-	if c := t.Key[i]; c.Collation != "" {
-		return fmt.Sprintf(`(%s COLLATE %s)`, c.read(key), c.Collation)
-	}
 	return t.Key[i].read(key)
+}
+
+// collated gives a value the collation of the key's index.
+func (c column) collated(value string) string {
+	if c.Collation == "" {
+		return value
+	}
+	return fmt.Sprintf(`(%s COLLATE %s)`, value, c.Collation)
+}
+
+// equals compares a column of the key in row t with a value, as its index does.
+func (c column) equals(value string) string {
+	operand := cmp.Or(c.Operand, c.Type)
+	return fmt.Sprintf(`t.%s::%s::%s %s %s`, c.Name, c.Type, operand, c.Equals, c.collated(value+"::"+operand))
 }
 
 // keyIn matches the rows whose keys are in a relation with a column named key, by one index probe each. Equal keys that
 // print differently, such as 1.0 and 1.00, count as different, so that no row belongs to two pieces.
 func (t *table) keyIn(keys string) string {
-	match := list(t.Key, " AND ", func(i int, c column) string {
-		return fmt.Sprintf(`t.%s::%s %s %s`, c.Name, c.Type, c.Equals, t.keyPart("c.key", i))
-	})
+	match := list(t.Key, " AND ", func(i int, c column) string { return c.equals(t.keyPart("c.key", i)) })
 	if !t.exact() {
 		match += ` AND c.key = ` + t.source.KeyText
 	}
@@ -136,7 +146,7 @@ func (t *table) keyInByScan(keys string) string {
 func (t *table) keyAmong(keys []string) string {
 	if c := t.Key[0]; len(t.Key) == 1 && c.Exact {
 		// The subquery keeps the planner from estimating each key.
-		return fmt.Sprintf(`t.%s::%s = ANY ((SELECT %s::%[2]s[])::%[2]s[])`, c.Name, c.Type, arrayLiteral(keys))
+		return fmt.Sprintf(`t.%s::%s = ANY (%s)`, c.Name, c.Type, c.collated(fmt.Sprintf(`(SELECT %s::%s[])::%[2]s[]`, arrayLiteral(keys), c.Type)))
 	}
 	return t.keyIn(fmt.Sprintf(`(SELECT unnest(%s::text[]) AS key)`, arrayLiteral(keys)))
 }

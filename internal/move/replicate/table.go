@@ -27,6 +27,7 @@ type column struct {
 
 	// For a column of the key:
 	Equals    string
+	Operand   string // the type that Equals takes, unless that is polymorphic
 	Builtin   bool
 	Collation string // its index's
 	Exact     bool   // equal values print alike

@@ -71,6 +71,28 @@ var tableCases = map[string]tableCase{
 		`INSERT INTO a SELECT generate_series(1, 12000); INSERT INTO b SELECT 'k' || i FROM generate_series(1, 12000) i`,
 		[]string{`UPDATE a SET k = k * 1.0`, `UPDATE b SET k = CASE WHEN k::text = lower(k) THEN upper(k) ELSE lower(k) END`},
 	},
+	"keys whose index has an equality of its own": {
+		`CREATE COLLATION folded (provider = icu, locale = 'und-u-ks-level2', deterministic = false);
+			CREATE TABLE a (k text NOT NULL, n int); CREATE UNIQUE INDEX ON a (k COLLATE folded);
+			CREATE TABLE b (k text COLLATE folded NOT NULL, n int); CREATE UNIQUE INDEX ON b (k COLLATE "C");
+			CREATE TABLE c (k text NOT NULL, n int); CREATE UNIQUE INDEX ON c (k bpchar_ops);
+			CREATE TABLE d (k text NOT NULL, n int); CREATE UNIQUE INDEX ON d (k COLLATE "POSIX" text_pattern_ops)`,
+		`INSERT INTO a SELECT 'k' || i, i FROM generate_series(1, 3000) i; INSERT INTO b TABLE a; INSERT INTO c TABLE a; INSERT INTO d TABLE a`,
+		[]string{
+			`UPDATE a SET k = translate(k COLLATE "C", 'kK', 'Kk'); UPDATE b SET k = translate(k COLLATE "C", 'kK', 'Kk')`,
+			`UPDATE c SET k = k || ' '; UPDATE d SET n = n + 1`,
+		},
+	},
+	"generated columns that go by their writer's settings": {
+		`CREATE TABLE t (id int PRIMARY KEY, f float8, b bytea, label text GENERATED ALWAYS AS (f::text || md5(b::text)) STORED);
+			CREATE TABLE called (id int PRIMARY KEY, f float8, label text GENERATED ALWAYS AS (textin(float8out(f))) STORED);
+			CREATE TABLE quoted (id int PRIMARY KEY, f float8, word text, label text GENERATED ALWAYS AS (quote_ident(word)) STORED);
+			CREATE TABLE bare (LIKE t INCLUDING GENERATED)`,
+		`INSERT INTO t SELECT i, i / 7.0, 'abc' FROM generate_series(1, 200) i; INSERT INTO bare SELECT id, f, b FROM t;
+			INSERT INTO called SELECT id, f FROM t; INSERT INTO quoted SELECT id, f, 'word' FROM t`,
+		[]string{oddSession + `SET LOCAL quote_all_identifiers = on; UPDATE t SET f = f + 1; UPDATE bare SET f = f + 1;
+			UPDATE called SET f = f + 1; UPDATE quoted SET word = word || 's'`},
+	},
 	"unique index for a key": {
 		`CREATE TABLE t (a int, b int NOT NULL, c text); CREATE UNIQUE INDEX ON t (b) INCLUDE (c)`,
 		`INSERT INTO t SELECT i, i FROM generate_series(1, 3000) i`,
@@ -157,6 +179,7 @@ var tableCases = map[string]tableCase{
 	},
 	"every built-in type": everyType("", builtinValues),
 	"types of the application's own": everyType(`CREATE EXTENSION hstore; CREATE EXTENSION ltree; CREATE EXTENSION cube;
+		CREATE EXTENSION isn; CREATE EXTENSION intarray; CREATE TYPE rule AS (n int, path jsonpath); CREATE DOMAIN route AS jsonpath;
 		CREATE TYPE mood AS ENUM ('a', 'b c'); CREATE DOMAIN moods AS mood[]; CREATE DOMAIN short AS varchar(3) CHECK (VALUE <> 'x');
 		CREATE TYPE nest AS (m mood, at timestamptz, f float8[]); CREATE TYPE floatrange AS RANGE (subtype = float8);`, ownValues),
 }
@@ -182,11 +205,13 @@ var ownValues = map[string][]string{
 	"mood": {"b c"}, "mood[]": {`{a,"b c"}`}, "moods": {"{a}"}, "short": {"abc"}, "short[]": {"{abc}"},
 	"nest": {`(a,"2020-01-02 03:04+05","{0.1}")`, "(,,)"}, "nest[]": {`{"(a,,)"}`}, "floatrange": {"[0.1,0.30000000000000004)"},
 	"hstore": {`a=>NULL, "b c"=>d`}, "ltree": {"a.b"}, "cube": {"(0.1,2),(3,4)"}, "regclass": {"pg_class"}, "regtype": {"mood"},
-	"aclitem": {"postgres=r/postgres"},
+	"aclitem": {"postgres=r/postgres"}, "lquery": {"a.*{1,2}.!b|c@"}, "ltxtquery": {"a & !b*"}, "query_int": {"1 & (2 | !3)"},
+	"isbn": {"0-393-04002-X"}, "ean13": {"978-0-393-04002-9!"}, "rule": {"(1,$.a)"}, "route": {"strict $.a + 1.50"}, "jsonpath[]": {"{$.a,NULL}"},
 }
 
 // exercise takes a case through a copy with writes in the middle, a flip and a reversal.
 func (m *move) exercise(c tableCase) {
+	m.at("relay/mistaken", func() { m.t.Error("the follower did not hold what the relay had read") })
 	reach, resume := m.stallAt("backfill/chunk-read")
 	m.install()
 	m.run()

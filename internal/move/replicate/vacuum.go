@@ -1,12 +1,15 @@
 package replicate
 
 import (
+	"context"
 	"log/slog"
 	"sync"
 	"sync/atomic"
 	"time"
 
 	"github.com/jackc/pgx/v5/pgxpool"
+
+	"cleave/internal/base/sleep"
 )
 
 // vacuumChunks is how many whole chunks are copied before each VACUUM.
@@ -16,6 +19,9 @@ const vacuumChunks = 2
 // the first scan would write and log each page again for its hint bits, and autovacuum twice more. VACUUM skips the pages that it has
 // done. An old snapshot in the target keeps it from doing any, so it rests for as long as it ran.
 func (s *session) vacuumBehind(t *table) (noteCopied func(bytes int64), end func()) {
+	if s.target.Index == 0 {
+		return func(int64) {}, s.keepIndexed(t)
+	}
 	var fresh atomic.Int64
 	due, ended := make(chan struct{}, 1), make(chan struct{})
 	var vacuuming sync.WaitGroup
@@ -39,6 +45,19 @@ func (s *session) vacuumBehind(t *table) (noteCopied func(bytes int64), end func
 		}
 	}
 	return noteCopied, func() { close(due); close(ended); vacuuming.Wait() }
+}
+
+// keepIndexed takes the place of that in the first store, whose catalogs clients read. VACUUM and ANALYZE note there that a table has no index
+// while all of them are suspended. Only autovacuum is then left to do so, and this undoes it.
+func (s *session) keepIndexed(t *table) (end func()) {
+	ctx, stop := context.WithCancel(s.ctx)
+	var marking sync.WaitGroup
+	marking.Go(func() {
+		for sleep.For(ctx, time.Second) {
+			_ = s.check(s.markIndexed(t))
+		}
+	})
+	return func() { stop(); marking.Wait() }
 }
 
 // vacuum changes no row, so it needs no term, and may fail. It runs none of the table's code.

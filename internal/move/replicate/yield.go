@@ -39,7 +39,9 @@ func (s *session) yieldingOr(paused func() bool, in *side, conn *pgx.Conn, table
 	if !yielded {
 		return err
 	}
-	hangUp(conn) // the cancel may still be on its way
+	if conn != in.lead { // which is never replaced, and whose next statement is a ROLLBACK
+		hangUp(conn) // the cancel may still be on its way
+	}
 	if held {
 		return errPaused
 	}

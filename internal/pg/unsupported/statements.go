@@ -14,7 +14,7 @@ const (
 	RuleRows       Kind = "In the simple protocol, a write whose rule returns rows."
 	Storage        Kind = "`TABLESAMPLE`, and system columns or `pg_column_size` of a fetched table."
 	Grouping       Kind = "Under `GROUP BY` a primary key, selecting a fetched `json`, `xml` or geometric column, or any column of a table with heirs. Join it to the grouped result."
-	LossyValue     Kind = "A fetched `seg`, or a nested `xml` or `tsquery`, whose text would read back as another value."
+	LossyValue     Kind = "A fetched value whose text would read back as another, as that of a `seg`, a `jsonpath`, a PostGIS box or a nested `xml` or `tsquery` may."
 	LongList       Kind = "An `IN` list of 100 or more arrays, rows or binary enums. Use `= ANY`."
 	Syntax         Kind = "Rare syntax that the router cannot rewrite, such as `EXPLAIN (GENERIC_PLAN)`."
 	Drift          Kind = "A table or key that direct DDL has changed in one store. Undo that, and run `cleave reconcile`."

@@ -1,4 +1,4 @@
--- How a value crosses to another store unchanged. Most types print as text that reads back the same. These do not.
+-- How a value crosses to another store unchanged. Only the text of listed types is trusted to read back the same.
 
 -- A type, and all that its values are made of.
 CREATE FUNCTION cleave.type_parts(given oid) RETURNS SETOF oid LANGUAGE plpgsql STABLE SET search_path = pg_catalog, pg_temp AS $$
@@ -63,16 +63,43 @@ BEGIN
     RETURN coalesce(operands[1], '');
 END $$;
 
+-- Says whether the text of a base type's values reads back the same, is known not to, or has to be tried for each (null).
+-- PostGIS leaves some bytes of its boxes and spheroids unset, so those cannot even be tried.
+CREATE FUNCTION cleave.reads_back(t pg_type) RETURNS boolean LANGUAGE plpgsql STABLE SET search_path = pg_catalog, pg_temp AS $$
+DECLARE
+    functions text;
+BEGIN
+    IF t.oid < 10000 AND t.typname = ANY ('{bool, bytea, char, name, int2, int4, int8, float4, float8, numeric, money, text, varchar, bpchar, refcursor,
+        date, time, timetz, timestamp, timestamptz, interval, uuid, json, jsonb, tsvector, bit, varbit, inet, cidr, macaddr, macaddr8,
+        point, line, lseg, box, path, polygon, circle, oid, tid, xid, xid8, cid, pg_lsn, pg_snapshot, txid_snapshot, aclitem,
+        regclass, regcollation, regconfig, regdictionary, regnamespace, regoperator, regprocedure, regrole, regtype}'::name[])
+    THEN
+        RETURN true;
+    END IF;
+    functions := concat((SELECT prosrc FROM pg_proc WHERE oid = t.typinput), '/', (SELECT prosrc FROM pg_proc WHERE oid = t.typoutput));
+    RETURN CASE
+        WHEN functions IN ('textin/textout', 'hstore_in/hstore_out', 'ltree_in/ltree_out', 'cube_in/cube_out',
+            'LWGEOM_in/LWGEOM_out', 'geography_in/geography_out', 'RASTER_in/RASTER_out') THEN true
+        WHEN split_part(functions, '/', 2) IN ('xml_out', 'tsqueryout', 'seg_out', 'BOX2D_out', 'BOX3D_out', 'ellipsoid_out') THEN false END;
+END $$;
+
+-- Prints a value of a type that is in doubt, and fails unless that reads back the same. The coalesce takes a domain off.
+CREATE FUNCTION cleave.tried_print() RETURNS text LANGUAGE sql IMMUTABLE RETURN 'cleave.checked_text(coalesce(%s, NULL), true)';
+
 -- What to print in place of a value of the type, which %s stands for. Null says that nothing would read back the same.
+-- A value with a domain inside is not tried, since that would run the domain's checks.
 CREATE FUNCTION cleave.printable(base oid) RETURNS text LANGUAGE plpgsql STABLE SET search_path = pg_catalog, pg_temp AS $$
 BEGIN
-    RETURN (SELECT CASE
-            WHEN base = 'xml'::regtype THEN '%s::pg_catalog.text' -- which keeps its declaration
-            WHEN base = 'xml[]'::regtype THEN '%s::pg_catalog.text[]'
-            WHEN base = 'tsquery'::regtype THEN 'cleave.print_tsquery(%s)'
-            WHEN base < 10000 AND base <> 'tsquery[]'::regtype OR NOT EXISTS (
-                SELECT FROM cleave.type_parts(base) part, LATERAL (SELECT typoutput FROM pg_type WHERE oid = part OFFSET 0) t
-                WHERE (SELECT prosrc FROM pg_proc WHERE oid = typoutput) IN ('xml_out', 'tsqueryout', 'seg_out')) THEN '%s' END);
+    RETURN CASE
+        WHEN (SELECT base < 10000 AND cleave.reads_back(t) FROM pg_type t WHERE oid = base) THEN '%s'
+        WHEN base = 'xml'::regtype THEN '%s::pg_catalog.text' -- which keeps its declaration
+        WHEN base = 'xml[]'::regtype THEN '%s::pg_catalog.text[]'
+        WHEN base = 'tsquery'::regtype THEN 'cleave.print_tsquery(%s)'
+        ELSE (
+            SELECT CASE WHEN bool_and(same IS TRUE) THEN '%s' WHEN bool_and(same IS NOT FALSE AND typtype <> 'd') THEN cleave.tried_print() END
+            FROM cleave.type_parts(base) part, LATERAL (
+                SELECT typtype, typtype <> 'b' OR typsubscript = 'array_subscript_handler'::regproc OR cleave.reads_back(t) AS same
+                FROM pg_type t WHERE oid = part OFFSET 0) t) END;
 END $$;
 
 -- Goes in the FROM list of a query that prints definitions. Their constants then read back the same in any session, but for

@@ -90,9 +90,18 @@ BEGIN
         SELECT oid FROM under WHERE base = 0);
 END $$;
 
+-- Says whether an expression gives a row the same value whatever its writer's settings. A cast by way of text need not, though it counts as immutable.
+CREATE FUNCTION cleave.computes_alike(trees text) RETURNS boolean LANGUAGE plpgsql STABLE SET search_path = pg_catalog, pg_temp AS $$
+BEGIN
+    RETURN NOT cleave.is_code(trees) AND NOT EXISTS (
+        SELECT FROM regexp_matches(trees, ':(?:op)?funcid (\d+)', 'g') call JOIN pg_proc p ON p.oid = call[1]::oid
+        WHERE p.oid >= 10000 OR prorettype = 'cstring'::regtype OR proname = 'quote_ident');
+END $$;
+
 -- What the relay must know about a table. The prior layout keeps the key stable and remembers added columns' values.
 -- A table stays confined once it is. An enum in a key confines it, because anyone who owns one can give it a cast from text.
--- A table stays carried too: see cleave.carry_generated. One is from the start if a value may depend on its writer's settings.
+-- A table stays carried too: see cleave.carry_generated. One is from the start if a value may depend on its writer's settings, or if it has
+-- no key, by which the relay could check what the follower has computed. A key is exact if its column's equality and its index's both go by its text.
 CREATE FUNCTION cleave.layout(rel oid, prior jsonb) RETURNS jsonb LANGUAGE plpgsql STABLE AS $$
 BEGIN
     RETURN (WITH key_index AS (
@@ -113,16 +122,17 @@ BEGIN
                 'type', format_type(t.oid, -1),
                 'generated', a.attgenerated <> '',
                 'virtual', a.attgenerated = 'v',
-                'print', cleave.printable(t.oid),
+                'print', print,
                 'shape', CASE WHEN t.oid >= 10000 THEN cleave.type_shape(t.oid) END,
                 'labels', CASE WHEN t.oid >= 10000 THEN cleave.type_labels(t.oid) END,
-                'binary', t.typtype = 'e' OR (e.oid < 10000 AND e.typname NOT IN ('xml', 'tsquery') AND e.typtype <> 'c' AND e.typsend <> 0 AND e.typreceive <> 0 AND e.typname !~ '^reg'),
+                'binary', t.typtype = 'e' OR (e.oid < 10000 AND print IS NOT DISTINCT FROM '%s' AND e.typtype <> 'c' AND e.typsend <> 0 AND e.typreceive <> 0 AND e.typname !~ '^reg'),
                 'fill', coalesce(
                     jsonb_path_query_first(prior, '$.columns[*] ? (@.num == $n).fill', jsonb_build_object('n', a.attnum)),
                     to_jsonb(array_to_string(a.attmissingval, '')))) AS description
             FROM pg_attribute a
             JOIN pg_type t ON t.oid = cleave.base_type(a.atttypid)
             JOIN pg_type e ON e.oid = CASE WHEN t.typcategory = 'A' AND t.typelem <> 0 THEN t.typelem ELSE t.oid END
+            CROSS JOIN cleave.printable(t.oid) print
             WHERE a.attrelid = rel AND a.attnum > 0 AND NOT a.attisdropped
         )
         SELECT jsonb_build_object(
@@ -133,9 +143,10 @@ BEGIN
                     'equals', format('OPERATOR(%s.%s)', o.oprnamespace::regnamespace, o.oprname),
                     'builtin', c.typnamespace = 'pg_catalog'::regnamespace,
                     'collation', nullif(i.indcollation[k.n - 1], 0)::regcollation,
-                    'exact', c.typtype = 'e' OR (
-                        c.base = ANY ('{bool,int2,int4,int8,oid,uuid,bytea,date,timestamp,timestamptz,text,varchar}'::regtype[]::oid[])
-                        AND coalesce((SELECT collisdeterministic FROM pg_collation WHERE oid = c.attcollation), true))) ORDER BY k.n)
+                    'operand', (SELECT format_type(oid, -1) FROM pg_type WHERE oid = oc.opcintype AND typtype <> 'p'),
+                    'exact', o.oid < 10000 AND o.oprleft = CASE WHEN c.typtype = 'e' THEN 'anyenum'::regtype WHEN c.base = 'varchar'::regtype THEN 'text' ELSE c.base::regtype END
+                        AND o.oprleft = ANY ('{anyenum,bool,int2,int4,int8,oid,uuid,bytea,date,timestamp,timestamptz,text}'::regtype[]::oid[])
+                        AND NOT EXISTS (SELECT FROM pg_collation WHERE oid IN (c.attcollation, i.indcollation[k.n - 1]) AND NOT collisdeterministic)) ORDER BY k.n)
                 FROM key_index i
                 CROSS JOIN unnest(i.nums) WITH ORDINALITY k (num, n)
                 JOIN columns c ON c.attnum = k.num
@@ -146,8 +157,8 @@ BEGIN
                 SELECT FROM columns WHERE is_enum AND coalesce(attnum = ANY ((SELECT nums FROM key_index)::int2[]), true)),
             'shielded', cleave.shielded(rel),
             'carried', coalesce(prior->'carried' = 'true', false) OR EXISTS (
-                SELECT FROM pg_attrdef JOIN pg_attribute ON (attrelid, attnum) = (adrelid, adnum), cleave.own_functions(adbin::text)
-                WHERE adrelid = rel AND attgenerated = 's'),
+                SELECT FROM pg_attrdef JOIN pg_attribute ON (attrelid, attnum) = (adrelid, adnum)
+                WHERE adrelid = rel AND attgenerated = 's' AND NOT (EXISTS (TABLE key_index) AND cleave.computes_alike(adbin))),
             'constrained', EXISTS (
                 SELECT FROM pg_index
                 WHERE indrelid = rel AND (indisunique OR indisexclusion) AND indexrelid NOT IN (SELECT indexrelid FROM key_index)))
@@ -357,9 +368,10 @@ DECLARE
     eager  name := (
         SELECT tgname FROM pg_trigger t JOIN pg_proc p ON p.oid = t.tgfoid
         WHERE tgrelid = rel AND tgenabled IN ('A', 'R') AND p.pronamespace <> 'cleave'::regnamespace LIMIT 1);
-    lossy  jsonb := (
+    lossy  jsonb := ( -- one that an earlier version has let in is left to cleave.require_captured
         SELECT c FROM jsonb_path_query(latest, '$.columns[*] ? (@.print == null && @.virtual == false)') c
-        WHERE NOT EXISTS (SELECT FROM jsonb_array_elements(prior->'columns') was WHERE was->'num' = c->'num' AND was->>'print' IS NULL) LIMIT 1);
+        WHERE NOT EXISTS (SELECT FROM jsonb_array_elements(prior->'columns') was WHERE was->'num' = c->'num'
+            AND (was->>'print' IS NULL OR was->'shape' = c->'shape' AND was->'type' = c->'type')) LIMIT 1);
 BEGIN
     IF NOT cleave.is_paired(group_id) THEN -- the move is ending, and the triggers need only do no harm
         PERFORM cleave.disarm_capture(rel) WHERE rekeyed;

@@ -46,7 +46,7 @@ $$;
 -- holds (1668050482, group), which a take-over shuts out, and leaves a load or a doubt.
 CREATE FUNCTION cleave.is_proved(grp int) RETURNS boolean LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
 BEGIN
-    RETURN NOT EXISTS (SELECT FROM cleave.loads WHERE group_id = grp)
+    RETURN NOT EXISTS (SELECT FROM cleave.loads WHERE group_id = grp) AND NOT EXISTS (SELECT FROM cleave.forgotten_indexes WHERE group_id = grp)
         AND NOT EXISTS (SELECT FROM cleave.doubts JOIN cleave.captured USING (relation) WHERE group_id = grp AND pressing);
 END $$;
 
@@ -78,7 +78,8 @@ CREATE FUNCTION cleave.forget_proofs(rel oid) RETURNS void LANGUAGE sql SET sear
     SELECT cleave.drop_doubts(rel, NULL);
 $$;
 
--- Fails unless the group's stream has each of its tables, with the columns that it has now. DDL that ran with the event triggers off could have slipped by.
+-- Fails unless the group's stream has each of its tables, with the columns that it has now. DDL that ran with the event triggers off could have slipped by,
+-- and an earlier version may have let in a column that cannot be copied.
 CREATE FUNCTION cleave.require_captured(grp int) RETURNS void LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp SET jit = off AS $$
 DECLARE
     left_out regclass := (SELECT min(relation) FROM (
@@ -86,10 +87,28 @@ DECLARE
         SELECT relation FROM cleave.captured WHERE group_id = grp AND (layout ? 'view' OR cleave.capture_triggers(relation) <> '{}')
             AND jsonb_path_query_array(layout, '$.columns[*].num') = (
             SELECT jsonb_agg(attnum ORDER BY attnum) FROM pg_attribute WHERE attrelid = relation AND attnum > 0 AND NOT attisdropped)) t);
+    lossy text := (
+        SELECT format('column %s of table %s has the type %s', c->>'name', relation::regclass, c->>'type')
+        FROM cleave.captured, jsonb_path_query(layout, '$.columns[*] ? (@.print == null && @.virtual == false)') c WHERE group_id = grp LIMIT 1);
 BEGIN
     IF left_out IS NOT NULL THEN
         RAISE object_not_in_prerequisite_state USING MESSAGE = format('the move has left out table %s or a column of it, and must be ended and made anew', left_out);
+    ELSIF lossy IS NOT NULL THEN
+        RAISE object_not_in_prerequisite_state USING MESSAGE = lossy || ', whose values the copy may have changed; give it another type, or end the move';
     END IF;
+END $$;
+
+-- Comes before a comparison. A follower's index that nobody keeps up is then among its findings. An owner's would hide rows from the comparison itself.
+CREATE FUNCTION cleave.doubt_forgotten_indexes(grp int) RETURNS void LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
+DECLARE
+    f record;
+BEGIN
+    FOR f IN SELECT relation, index, state FROM cleave.forgotten_indexes JOIN cleave.authority USING (group_id) WHERE group_id = grp LOOP
+        IF f.state <> 'follower' THEN
+            RAISE object_not_in_prerequisite_state USING MESSAGE = format('an earlier move has left index %s unbuilt in the store that owns it; REINDEX it', f.index);
+        END IF;
+        PERFORM cleave.doubt_a_little(f.relation, true, false);
+    END LOOP;
 END $$;
 
 -- Says what is wrong with an index of a copied table, or nothing. PostgreSQL's module amcheck looks for each row in a B-tree.
@@ -129,4 +148,4 @@ BEGIN
 END $$;
 
 REVOKE ALL ON FUNCTION cleave.drop_doubts, cleave.doubt, cleave.is_proved, cleave.doubt_a_little, cleave.doubt_new_indexes, cleave.forget_proofs, cleave.note_whole,
-    cleave.require_stable_indexes, cleave.index_flaw FROM PUBLIC;
+    cleave.doubt_forgotten_indexes, cleave.require_stable_indexes, cleave.index_flaw FROM PUBLIC;

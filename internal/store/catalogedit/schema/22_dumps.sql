@@ -17,6 +17,9 @@ DECLARE
             CAST(substring(stxname FROM '^seal_[0-9]+_([0-9]+)$') AS int) grp
         WHERE pid = pg_backend_pid() AND mode = 'AccessShareLock' AND grp IS NOT NULL
             AND (coalesce(cleave.epoch(grp), 0) = 0 OR NOT cleave.sees_opening(grp)));
+    unindexed regclass := ( -- a router's client has its lock in the table's owner, where this cannot see it
+        SELECT min(indrelid) FROM cleave.suspended JOIN pg_index USING (indexrelid, indrelid) JOIN cleave.loads ON relation = indrelid
+        WHERE NOT indisready AND cleave.is_router() AND (SELECT first FROM cleave.meta));
 BEGIN
     IF (NOT (SELECT first FROM cleave.meta) OR EXISTS (SELECT FROM cleave.stand_ins)
         OR EXISTS (SELECT FROM cleave.authority JOIN cleave.groups ON id = group_id WHERE state <> 'owner' OR peer <> '')) AND cleave.in_pg_upgrade() THEN
@@ -28,6 +31,11 @@ BEGIN
         RAISE object_not_in_prerequisite_state USING
             MESSAGE = format('store "%s" does not own table %s, so a dump of it would lack rows; use cleave backup', (SELECT store FROM cleave.meta), shell),
             HINT = 'To dump one store, name only the tables that it owns. To dump the schema, connect to a router and pass --exclude-schema=cleave.';
+    END IF;
+    IF unindexed IS NOT NULL THEN
+        RAISE object_not_in_prerequisite_state USING
+            MESSAGE = format('table %s is being copied into the first store, so a dump could lack its keys and indexes', unindexed),
+            HINT = 'Dump once cleave status shows that the copy has ended.';
     END IF;
     RETURN 0;
 END $$;

@@ -1,6 +1,9 @@
 -- A subscription's worker fires no statement trigger, skips a change whose row it does not find, and by default commits without the standbys.
 -- So no guard can hold it: it must not run while one of its tables is another store's, or is behind a fence.
 
+-- In a group's next owner: how far the last one's subscriptions had come, each with the hash of its CONNECTION.
+CREATE TABLE cleave.left_subscriptions (group_id int, slot name, connection text NOT NULL, applied pg_lsn NOT NULL, PRIMARY KEY (group_id, slot));
+
 CREATE VIEW cleave.subscribed AS
 SELECT s.oid, subname, subenabled, srrelid AS relation FROM pg_subscription s JOIN pg_subscription_rel ON srsubid = s.oid;
 
@@ -27,6 +30,30 @@ BEGIN
     WHERE oid IN (SELECT s.oid FROM cleave.subscribed s, cleave.placements_in(ARRAY[s.relation]) WHERE s.subenabled AND NOT cleave.owns(group_id));
 END $$;
 
+-- Has a subscription go on from where one of the same slot stopped in the group's last owner. The slot may be behind that, since a worker
+-- that is disabled sends no last report. A first copy, or a new slot, starts afresh.
+CREATE FUNCTION cleave.resume_subscription(sub oid, made boolean) RETURNS void LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
+DECLARE
+    origin text := 'pg_' || sub;
+    was    record;
+BEGIN
+    IF made AND EXISTS (SELECT FROM cleave.left_subscriptions) THEN -- an origin's position outlasts a rollback, and passes to the next with its number
+        PERFORM pg_replication_origin_advance(origin, '0/0');
+    END IF;
+    FOR was IN DELETE FROM cleave.left_subscriptions l USING pg_subscription s, pg_subscription_rel r, cleave.placements_in(ARRAY[srrelid]) p
+        WHERE s.oid = sub AND subenabled AND srsubid = sub AND (l.group_id, l.slot) = (p.group_id, subslotname)
+        RETURNING l.*, subname, l.connection = md5(subconninfo) AS same, srsubstate
+    LOOP
+        CONTINUE WHEN was.srsubstate <> 'r' OR made AND current_query() !~* 'create_slot' OR pg_replication_origin_progress(origin, false) >= was.applied;
+        IF NOT was.same THEN
+            RAISE object_not_in_prerequisite_state USING
+                MESSAGE = format('subscription %I could apply again what the last owner of its tables had from slot %I', was.subname, was.slot),
+                HINT = format('Give it the old one''s CONNECTION. Or create it disabled, advance its origin to %s, and enable it. For another publisher, name another slot.', was.applied);
+        END IF;
+        PERFORM pg_replication_origin_advance(origin, was.applied);
+    END LOOP;
+END $$;
+
 -- Whoever starts one enters its tables' groups, so a fence either sees it or refuses it.
 CREATE FUNCTION cleave.guard_subscriptions() RETURNS event_trigger LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
 DECLARE
@@ -44,6 +71,7 @@ BEGIN
         END IF;
         PERFORM cleave.enter_for_ddl(ARRAY[s.relation]);
     END LOOP;
+    PERFORM cleave.resume_subscription(objid, TG_TAG = 'CREATE SUBSCRIPTION') FROM pg_event_trigger_ddl_commands();
 END $$;
 
-REVOKE ALL ON FUNCTION cleave.running_subscription, cleave.replicate_subscriptions, cleave.adopt_subscriptions FROM PUBLIC;
+REVOKE ALL ON FUNCTION cleave.resume_subscription, cleave.running_subscription, cleave.replicate_subscriptions, cleave.adopt_subscriptions FROM PUBLIC;

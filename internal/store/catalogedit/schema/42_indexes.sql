@@ -14,14 +14,33 @@ CREATE FUNCTION cleave.suspend_indexes(rel oid) RETURNS void LANGUAGE sql AS $$
 $$;
 
 -- Comes after DDL. PostgreSQL makes an index anew when a column's type changes, and may give it the suspended one's file.
-CREATE FUNCTION cleave.suspend_new_indexes(rel oid) RETURNS void LANGUAGE sql SET search_path = pg_catalog, pg_temp AS $$
-    WITH changed AS (
-        UPDATE pg_index SET indisready = false
-        WHERE indrelid = rel AND indisready AND indisvalid AND cleave.is_recent(xmin)
-            AND EXISTS (SELECT FROM cleave.loads WHERE relation = rel AND phase IN ('rows', 'indexes'))
-        RETURNING indexrelid, indrelid)
-    INSERT INTO cleave.suspended TABLE changed ON CONFLICT DO NOTHING
-$$;
+-- The load is locked, so that it cannot end before it has seen these. A backlog has suspended nothing, and adds no stale row.
+CREATE FUNCTION cleave.suspend_new_indexes(rel oid) RETURNS void LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
+BEGIN
+    PERFORM cleave.require_seen_load(rel) WHERE current_setting('transaction_isolation') <> 'read committed';
+    PERFORM FROM cleave.loads WHERE relation = rel AND phase IN ('rows', 'indexes') AND filenode <> 0 FOR SHARE;
+    IF FOUND THEN
+        WITH changed AS (
+            UPDATE pg_index SET indisready = false WHERE indrelid = rel AND indisready AND indisvalid AND cleave.is_recent(xmin)
+            RETURNING indexrelid, indrelid)
+        INSERT INTO cleave.suspended TABLE changed ON CONFLICT DO NOTHING;
+    END IF;
+END $$;
+
+-- Fails with 40001 if a table has a load that the transaction's snapshot does not show as it is. Only an insert can find that out, and it is undone.
+CREATE FUNCTION cleave.require_seen_load(rel oid) RETURNS void LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
+BEGIN
+    INSERT INTO cleave.loads (relation, group_id, generation) VALUES (rel, 0, 0) ON CONFLICT DO NOTHING;
+    RAISE no_data_found;
+EXCEPTION WHEN no_data_found THEN
+    NULL;
+END $$;
+
+-- The captured tables' indexes that are not kept up, although no load is going to build them.
+CREATE VIEW cleave.forgotten_indexes AS
+SELECT group_id, relation, indexrelid::regclass AS index
+FROM cleave.suspended JOIN pg_catalog.pg_index USING (indexrelid, indrelid) JOIN cleave.captured ON relation = indrelid
+WHERE NOT indisready AND indislive AND NOT EXISTS (SELECT FROM cleave.loads l WHERE l.relation = indrelid AND phase <> 'replay');
 
 CREATE FUNCTION cleave.suspended_indexes(rel oid) RETURNS SETOF regclass LANGUAGE sql STABLE AS $$
     SELECT indexrelid::regclass FROM cleave.suspended JOIN pg_catalog.pg_index USING (indexrelid, indrelid)
@@ -86,4 +105,4 @@ CREATE FUNCTION cleave.shelve_index(index regclass) RETURNS void LANGUAGE sql SE
     UPDATE pg_index SET indisready = false, indisvalid = indisvalid AND indisunique WHERE indexrelid = index
 $$;
 
-REVOKE ALL ON FUNCTION cleave.mark_indexed, cleave.before_like, cleave.shelve_index, cleave.rebuild_index, cleave.invalidate_index FROM PUBLIC;
+REVOKE ALL ON FUNCTION cleave.require_seen_load, cleave.mark_indexed, cleave.before_like, cleave.shelve_index, cleave.rebuild_index, cleave.invalidate_index FROM PUBLIC;
