@@ -1,7 +1,8 @@
 # A waiter hung once its row was in doubt
 
-- **Found by:** An outside test of the fix for updates that hung on a row in doubt.
-- **Showed as:** A store went down with a commit in doubt. In a healthy store, an update that was already in line for that commit's row got no answer until the outage ended. Nor did an insert of the same key, as a client sends after `08007`.
-- **Cause:** Only a barrier notices that a decider is down. The update had passed its own, and an insert passes none before it runs.
-- **Fix:** Open.
-- **Test:** `test/finds/core/waiter-hangs-once-its-row-is-in-doubt.py`
+- **Found by:** a tester, who was a model.
+- **Showed as:** while a store was down, an update that was in line for a row, and an insert of the same key, got no answer in a healthy store until the outage ended.
+- **Cause:** only a barrier noticed that a prepared transaction's decider is down, and these had passed theirs or needed none.
+- **Fix:** during an outage a router asks each other store which of its long waits are for such a transaction, or in line for a row behind one, and gives those `40001`.
+- **Cost:** one read of `pg_locks` four times a second, for each router that has such a long wait during an outage.
+- **Test:** `test/finds/core/waiter-hangs-once-its-row-is-in-doubt.py`.

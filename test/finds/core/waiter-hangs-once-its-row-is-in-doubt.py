@@ -1,5 +1,4 @@
 #!/usr/bin/python3
-# Expected to fail.
 # Judges time.
 """While a store is down, statements that wait for a commit which it has left in doubt in a healthy store get no answer for as long as the outage
 lasts, and keep their connections and locks. Breaks T11.
