@@ -3,6 +3,7 @@ package receipt
 import (
 	"context"
 	"encoding/binary"
+	"encoding/hex"
 	"errors"
 	"fmt"
 	"strconv"
@@ -115,8 +116,10 @@ func (r *reading) extend(ctx context.Context, to wal.LSN) error {
 	log := wal.NewRemote(ctx, r.primary.Pool)
 	history, err := log.History()
 	if err == nil {
-		err = wal.Messages(log, history, r.to, to, prefix, size, func(content []byte) {
-			r.ids[binary.BigEndian.Uint64(content)] = binary.BigEndian.Uint64(content[8:])
+		err = wal.Messages(log, history, r.to, to, prefix, size, func(text []byte) {
+			if content, err := hex.AppendDecode(nil, text); err == nil {
+				r.ids[binary.BigEndian.Uint64(content)] = binary.BigEndian.Uint64(content[8:])
+			}
 		})
 	}
 	if err == nil {

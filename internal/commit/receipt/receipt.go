@@ -21,11 +21,11 @@ import (
 
 const (
 	prefix = "cleave"
-	size   = 16 // the number, then the transaction's id
+	size   = 32 // the number, then the transaction's id, in hexadecimal: a feed in text passes them on
 
 	// These run under the client's search_path.
 	leave = `pg_catalog.pg_logical_emit_message(true, '` + prefix + `',
-		pg_catalog.byteacat($1, pg_catalog.xid8send(pg_catalog.pg_current_xact_id())))`
+		pg_catalog.encode(pg_catalog.byteacat($1, pg_catalog.xid8send(pg_catalog.pg_current_xact_id())), 'hex'))`
 	leaveIfWritten = `CASE WHEN pg_catalog.pg_current_xact_id_if_assigned() IS NOT NULL THEN ` + leave + ` END`
 )
 
