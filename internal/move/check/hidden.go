@@ -46,7 +46,7 @@ func (m *move) checkHidden(ctx context.Context) error {
 				"Take the COMMIT out, and commit from the client.")
 		}
 	}
-	if err := cmp.Or(m.checkLogins(ctx), m.checkCounts(ctx)); err != nil {
+	if err := cmp.Or(m.checkLogins(ctx), m.checkOrigins(ctx), m.checkCounts(ctx)); err != nil {
 		return err
 	}
 	db, err := m.source.Pool(ctx)
@@ -80,6 +80,25 @@ func (m *move) checkCounts(ctx context.Context) error {
 		}
 	}
 	return nil
+}
+
+// checkOrigins finds the replication origins that no subscription has. Nothing shows which tables their appliers write.
+func (m *move) checkOrigins(ctx context.Context) error {
+	db, err := m.stores.First().Pool(ctx)
+	if err != nil || m.target.Index == 0 {
+		return err
+	}
+	var name string
+	rows, _ := db.Query(ctx, `SELECT roname FROM pg_replication_origin WHERE NOT roname ^@ 'pg_' ORDER BY 1`)
+	_, err = pgx.ForEachRow(rows, []any{&name}, func() error {
+		m.add(Finding{
+			Verdict: Costs, Kind: "replication origin", Subject: name,
+			Detail: "If its applier writes the group, it commits in two phases. It is refused for a table that is published, and in a procedure that commits.",
+			Action: "Leave such tables out of the group.",
+		})
+		return nil
+	})
+	return err
 }
 
 // checkLogins finds the login triggers that a router would have refused.

@@ -16,7 +16,12 @@ with cluster("shared,s1", nodes=1, routers=1) as c:
     app = connect(c.routers()[0])
     app.execute(SCHEMA)
     if not CONTROL:
-        c.split("g", "wallets,prices", "s1")
+        c("group", "create", "g", "--owner", "g", "--tables", "wallets,prices")
+        if "upstream" not in c("check", "g", "--to", "s1").stdout:
+            verdict(False, "cleave check does not name the origin")
+        c("move", "g", "--to", "s1")
+        c("flip", "g")
+        c("finish", "g", "--yes")
     connect(c.primary("shared" if CONTROL else "s1")["dsn"]).execute("CREATE PUBLICATION prices FOR TABLE prices")
     app.execute("TABLE wallets; SELECT pg_replication_origin_session_setup('upstream')")
     got = []
