@@ -26,3 +26,7 @@ func CheckGrants(ctx context.Context, conn *pgx.Conn) error {
 	}
 	return err
 }
+
+// HostRulesGrantSQL gives the statement without which routers admit no client from another machine to an external first store, or else ”.
+const HostRulesGrantSQL = `CASE WHEN has_function_privilege('pg_hba_file_rules()', 'EXECUTE') THEN ''
+	ELSE format('GRANT EXECUTE ON FUNCTION pg_hba_file_rules TO %I;', current_user) END`

@@ -160,6 +160,7 @@ type database struct {
 	logical   bool // wal_level
 	prepared  int
 	slots     int      // max_connections
+	hbaGrant  string   // that the user lacks
 	notSCRAM  []string // roles that can log in but have no SCRAM password
 }
 
@@ -174,8 +175,8 @@ func inspect(ctx context.Context, login *pgx.ConnConfig) (database, error) {
 	defer conn.Close(ctx)
 	err = conn.QueryRow(ctx, `SELECT current_database(), current_setting('server_version_num')::int / 10000, pg_is_in_recovery(),
 		current_setting('is_superuser')::bool, current_setting('max_prepared_transactions')::int, current_setting('max_connections')::int,
-		current_setting('wal_level') = 'logical'`).
-		Scan(&db.name, &db.version, &db.standby, &db.superuser, &db.prepared, &db.slots, &db.logical)
+		current_setting('wal_level') = 'logical', `+store.HostRulesGrantSQL).
+		Scan(&db.name, &db.version, &db.standby, &db.superuser, &db.prepared, &db.slots, &db.logical, &db.hbaGrant)
 	if err == nil {
 		err = conn.QueryRow(ctx, store.TextSQL).Scan(&db.text)
 	}
@@ -216,6 +217,9 @@ func (db database) warnings() []string {
 	}
 	if !db.superuser {
 		warnings = append(warnings, "This user is not a superuser. That is enough for routers, groups and checks, but not for a move.")
+	}
+	if db.hbaGrant != "" {
+		warnings = append(warnings, "A router admits no client from another machine until it can read pg_hba.conf. Have an administrator run: "+db.hbaGrant)
 	}
 	if len(db.notSCRAM) > 0 {
 		warnings = append(warnings, fmt.Sprintf("These roles have no SCRAM password, and cannot log in through a router until they get one: %s.",

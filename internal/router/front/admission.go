@@ -6,6 +6,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 
 	"github.com/jackc/pgx/v5/pgconn"
 
@@ -24,6 +25,7 @@ import (
 type admissions struct {
 	visits   combine.Queue[*visit]
 	admitted sync.Map // the hostRules of the roles that it last let in, by their OIDs
+	file     atomic.Pointer[hostFile]
 }
 
 // visit is one login's connection to the first store.

@@ -7,8 +7,10 @@ import (
 	"net/netip"
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/jackc/pgx/v5"
+	"github.com/jackc/pgx/v5/pgxpool"
 
 	"cleave/internal/pg/sqlstate"
 	"cleave/internal/pg/wire"
@@ -23,6 +25,8 @@ type hostRule struct {
 	Address string        // as written
 	Network *netip.Prefix // nil for a keyword or a host's name
 	Admits  bool          // by a password, which is all that a router checks
+
+	remedy string // if it stands for rules that the router cannot know
 }
 
 const hostRulesSQL = `
@@ -33,7 +37,7 @@ const hostRulesSQL = `
 			SELECT network(set_masklen(address::inet, n)) FROM generate_series(0, masklen(address::inet)) n
 			WHERE netmask(set_masklen(address::inet, n)) = netmask::inet) END,
 		auth_method IN ('trust', 'password', 'md5', 'scram-sha-256') AND NOT EXISTS (SELECT FROM unnest(options) o WHERE o ^@ 'clientcert=')
-	FROM pg_hba_file_rules() WITH ORDINALITY
+	FROM ROWS FROM (json_to_recordset($2) AS (type text, database text[], user_name text[], address text, netmask text, auth_method text, options text[])) WITH ORDINALITY
 	WHERE type IN ('host', 'hostssl', 'hostnossl', 'hostnogssenc')
 		AND EXISTS (SELECT FROM unnest(database) d WHERE CASE
 			WHEN d = 'sameuser' THEN current_database() = $1
@@ -46,21 +50,63 @@ const hostRulesSQL = `
 			ELSE u IN ('all', $1) END)
 	ORDER BY ordinality`
 
-// readHostRules returns one rule that admits all if cleave's user may not read them.
-func (r *server) readHostRules(user string) ([]hostRule, error) {
+// hostFile is pg_hba.conf as a server has loaded it. PostgreSQL shows only what is on disk, so it is read once after each reload.
+type hostFile struct {
+	started time.Time // the server
+	read    time.Time // by the server's clock
+	lines   string
+}
+
+const (
+	hostFileSQL = `SELECT coalesce(json_agg(r ORDER BY ordinality), '[]')::text, count(error) = 0 FROM pg_hba_file_rules() WITH ORDINALITY r`
+	editedSQL   = `SELECT (pg_stat_file(current_setting('hba_file'))).modification > pg_conf_load_time()`
+)
+
+// loadedLines returns them as JSON, or else what would make them known.
+func (r *server) loadedLines(ctx context.Context, db *pgxpool.Pool) (lines, remedy string, err error) {
+	var file hostFile
+	var reloaded time.Time
+	var superuser, sound, edited bool
+	var grant string
+	err = db.QueryRow(ctx, `SELECT pg_postmaster_start_time(), now(), pg_conf_load_time(), cleave.is_superuser(), `+store.HostRulesGrantSQL).
+		Scan(&file.started, &file.read, &reloaded, &superuser, &grant)
+	if err != nil || grant != "" {
+		return "", "Have an administrator run: " + grant, err
+	}
+	last := r.admissions.file.Load()
+	if last == nil || !last.started.Equal(file.started) {
+		last = &hostFile{}
+	} else if reloaded.Before(last.read) {
+		return last.lines, "", nil
+	}
+	if err = db.QueryRow(ctx, hostFileSQL).Scan(&file.lines, &sound); err == nil && superuser {
+		err = db.QueryRow(ctx, editedSQL).Scan(&edited)
+	}
+	remedy = "The file has an error, or has changed since it was loaded. Mend it, and call pg_reload_conf()."
+	switch {
+	case err != nil || edited:
+		return "", remedy, err
+	case !sound: // the server has kept its rules
+		return last.lines, remedy, nil
+	}
+	r.admissions.file.Store(&file)
+	return file.lines, "", nil
+}
+
+// readHostRules returns one that admits nobody if they cannot be known.
+func (r *server) readHostRules(user string) (rules []hostRule, err error) {
 	ctx, cancel := context.WithTimeout(r.router.Life, store.HoldLimit)
 	defer cancel()
 	db, err := r.router.Stores.First().Pool(ctx)
 	if err != nil {
 		return nil, err
 	}
-	var rules []hostRule
-	var allowed bool
-	if err = db.QueryRow(ctx, `SELECT has_function_privilege('pg_hba_file_rules()', 'EXECUTE')`).Scan(&allowed); allowed {
-		rows, _ := db.Query(ctx, hostRulesSQL, user)
+	lines, remedy, err := r.loadedLines(ctx, db)
+	if err == nil && lines == "" {
+		return []hostRule{{Address: "all", remedy: remedy}}, nil
+	} else if err == nil {
+		rows, _ := db.Query(ctx, hostRulesSQL, user, lines)
 		rules, err = pgx.CollectRows(rows, pgx.RowToStructByPos[hostRule])
-	} else {
-		rules = []hostRule{{Address: "all", Admits: true}}
 	}
 	if err != nil {
 		return nil, &wire.LostError{Cause: "read pg_hba.conf: " + err.Error()}
@@ -78,6 +124,10 @@ func (s *session) judgeAddress(rules []hostRule) error {
 	i := slices.IndexFunc(rules, func(r hostRule) bool { return r.matches(s.Life, client, encrypted) })
 	if i >= 0 && rules[i].Admits {
 		return nil
+	} else if i >= 0 && rules[i].remedy != "" {
+		e := sqlstate.Errorf(sqlstate.InvalidAuthorization, "the router cannot tell whether the pg_hba.conf of store %s admits host %q", s.Stores.First().Name, client)
+		e.Hint = rules[i].remedy
+		return e
 	}
 	return sqlstate.Errorf(sqlstate.InvalidAuthorization, "the pg_hba.conf of store %s does not admit user %q from host %q by a password",
 		s.Stores.First().Name, s.Login.User, client)

@@ -66,6 +66,7 @@ BEGIN
     THEN
         RETURN;
     END IF;
+    PERFORM cleave.refuse_unplanned_calls() WHERE TG_TAG = 'CREATE AGGREGATE' AND TG_EVENT = 'ddl_command_end';
     stack := cleave.call_stack();
     PERFORM cleave.take_turn(TG_EVENT, stack) WHERE cleave.serves_router();
     IF TG_TAG ~ ' (PUBLICATION|SUBSCRIPTION)$' THEN

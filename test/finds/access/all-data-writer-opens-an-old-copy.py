@@ -1,6 +1,6 @@
 #!/usr/bin/python3
-"""A member of pg_write_all_data can set a group's epoch by the helper of setval, on a direct connection. The old copy must
-still take no write. CONTROL=1 calls setval itself."""
+"""A group's epoch is set in its old store, as a member of pg_write_all_data once could. The old copy must
+still take no direct write. CONTROL=1 leaves the epoch alone."""
 import pathlib
 import sys
 
@@ -13,5 +13,8 @@ with cluster("shared,s1", nodes=1, routers=1) as c:
     everywhere(c.routers(), f"CREATE ROLE loader LOGIN PASSWORD '{PASSWORD}' IN ROLE pg_write_all_data; CREATE TABLE t (k int)")
     c.split("g", "t", "s1")
     old = c.primary("shared")["dsn"]
-    got = [outcome(old, "loader", f"SELECT {'' if CONTROL else 'cleave_'}setval('cleave.epoch_1', {epoch}); INSERT INTO t VALUES (1)") for epoch in (1, 2)]
-    verdict(got == ["ERROR CL001"] * 2 or CONTROL and got == ["ERROR 42501"] * 2, f"expected the old store to refuse the inserts, got {got}")
+    got = []
+    for epoch in (1, 2):
+        everywhere([] if CONTROL else [old], f"SELECT cleave_setval('cleave.epoch_1', {epoch})")
+        got.append(outcome(old, "loader", "INSERT INTO t VALUES (1)"))
+    verdict(got == ["ERROR CL001"] * 2, f"expected the old store to refuse the inserts, got {got}")

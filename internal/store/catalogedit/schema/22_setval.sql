@@ -23,10 +23,17 @@ BEGIN
     WHERE oid = seq AND relpersistence = 'p' AND relnamespace <> 'cleave'::regnamespace AND NOT current_setting('transaction_read_only')::boolean;
 END $$;
 
+-- Until format 11, the receive function's helper took every caller for a superuser.
+CREATE FUNCTION cleave.guards_fast_path() RETURNS boolean LANGUAGE sql SET search_path = pg_catalog, pg_temp AS $$
+    SELECT count(*) = 2 FROM pg_proc WHERE pronamespace = 'pg_catalog'::regnamespace
+        AND (proname = 'cleave_own_input' OR proname = 'cleave_own_receive' AND prosrc ~ 'session_user')
+$$;
+
 CREATE FUNCTION cleave.guard_setval() RETURNS void LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
 BEGIN
-    PERFORM cleave.replace_setval() WHERE to_regproc('pg_catalog.cleave_sequence') IS NULL AND cleave.is_superuser();
-    PERFORM cleave.guard_fast_path() WHERE to_regproc('pg_catalog.cleave_own_input') IS NULL AND cleave.is_superuser();
+    PERFORM cleave.replace_setval() WHERE cleave.is_superuser() AND (to_regproc('pg_catalog.cleave_sequence') IS NULL
+        OR (SELECT prosrc ~ 'cleave_setval' FROM pg_proc WHERE oid = 'setval(regclass, bigint)'::regprocedure)); -- as until format 11
+    PERFORM cleave.guard_fast_path() WHERE NOT cleave.guards_fast_path() AND cleave.is_superuser();
     IF EXISTS (SELECT FROM cleave.split) AND cleave.is_superuser() THEN -- not before, since this helper cannot report a bad name softly
         UPDATE pg_type SET typinput = to_regproc('cleave_own_input') WHERE oid = 'regclass'::regtype AND typinput = 'regclassin'::regproc;
     END IF;
@@ -40,7 +47,7 @@ END $$;
 CREATE FUNCTION cleave.guard_fast_path() RETURNS void LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
 BEGIN
     PERFORM FROM pg_type WHERE oid = 'regclass'::regtype FOR UPDATE;
-    IF EXISTS (SELECT FROM pg_proc WHERE proname = 'cleave_own_input') THEN -- a rival has made it
+    IF cleave.guards_fast_path() THEN -- a rival has made it
         RETURN;
     END IF;
     PERFORM cleave.add_helpers($ddl$
@@ -52,6 +59,9 @@ BEGIN
             rel regclass := cleave_own_regclassrecv($1);
         BEGIN
             IF cleave_query_text() IS NULL THEN
+                IF (SELECT relkind = 'S' AND relnamespace = to_regnamespace('cleave') AND NOT pg_has_role(session_user, relowner, 'MEMBER') FROM pg_class WHERE oid = rel) THEN
+                    RAISE insufficient_privilege USING MESSAGE = format('permission denied for sequence %s', rel);
+                END IF;
                 PERFORM cleave_sequence(rel) FROM pg_sequence WHERE seqrelid = rel;
             END IF;
             RETURN rel;
@@ -73,7 +83,7 @@ BEGIN
 END $$;
 
 -- setval has no hook, so its two forms are given a body that asks cleave.admit_setval first. It also keeps cleave's own
--- sequences from the members of pg_write_all_data, who need no grant.
+-- sequences from the members of pg_write_all_data, who need no grant. The planner puts no body into itself, so the inner call is PostgreSQL's.
 CREATE FUNCTION cleave.replace_setval() RETURNS void LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
 BEGIN
     PERFORM cleave.add_helpers($ddl$
@@ -90,8 +100,18 @@ BEGIN
             END IF;
             RETURN $1;
         END $body$ $ddl$);
-    PERFORM cleave.give_body('setval(regclass, bigint)', 'SELECT pg_catalog.cleave_setval(pg_catalog.cleave_sequence($1), $2)'),
-        cleave.give_body('setval(regclass, bigint, boolean)', 'SELECT pg_catalog.cleave_setval(pg_catalog.cleave_sequence($1), $2, $3)');
+    PERFORM cleave.give_body('setval(regclass, bigint)', 'SELECT pg_catalog.setval(pg_catalog.cleave_sequence($1), $2)'),
+        cleave.give_body('setval(regclass, bigint, boolean)', 'SELECT pg_catalog.setval(pg_catalog.cleave_sequence($1), $2, $3)'), cleave.replan();
+END $$;
+
+-- An aggregate calls its functions past the planner, and so without their bodies.
+CREATE FUNCTION cleave.refuse_unplanned_calls() RETURNS void LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
+BEGIN
+    PERFORM cleave.fail('0A000', format('aggregate %s would call %s past the fence', object_identity, proname), -- unsupported.Unplanned
+        'Give it a function of your own that makes the call.')
+    FROM pg_event_trigger_ddl_commands() JOIN pg_aggregate ON aggfnoid = objid
+        JOIN pg_proc f ON f.oid IN (aggtransfn, aggfinalfn, aggcombinefn, aggmtransfn, aggminvtransfn, aggmfinalfn)
+    WHERE pronamespace = 'pg_catalog'::regnamespace AND proname IN ('setval', 'nextval', 'cleave_nextval');
 END $$;
 
 -- What nextval's body does: whether it asks the fence, and whose draws it counts since when (see cleave.watch_draws).
@@ -153,10 +173,10 @@ END $$;
 -- cleave's own setval, which passes that guard.
 CREATE FUNCTION cleave.set_sequence(seq regclass, value bigint, called boolean) RETURNS bigint LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
 BEGIN
-    IF to_regproc('pg_catalog.cleave_sequence') IS NULL THEN
+    IF has_function_privilege(to_regprocedure('pg_catalog.cleave_setval(regclass, bigint, boolean)'), 'EXECUTE') IS NOT TRUE THEN
         RETURN setval(seq, value, called);
     END IF;
     RETURN cleave_setval(seq, value, called);
 END $$;
 
-REVOKE ALL ON FUNCTION cleave.note_setval, cleave.guard_setval, cleave.guard_fast_path, cleave.replace_setval, cleave.write_nextval, cleave.guard_nextval, cleave.unguard_nextval, cleave.flag_fences, cleave.set_sequence FROM PUBLIC;
+REVOKE ALL ON FUNCTION cleave.note_setval, cleave.guard_setval, cleave.guards_fast_path, cleave.guard_fast_path, cleave.replace_setval, cleave.refuse_unplanned_calls, cleave.write_nextval, cleave.guard_nextval, cleave.unguard_nextval, cleave.flag_fences, cleave.set_sequence FROM PUBLIC;
