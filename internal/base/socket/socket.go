@@ -28,6 +28,7 @@ type transfer struct {
 	bytes []byte
 	n     int
 	errno syscall.Errno
+	full  func()
 }
 
 // New takes over a connection that net has dialled or accepted over TCP.
@@ -37,6 +38,9 @@ func New(conn net.Conn) *Conn {
 	c.reads.try, c.writes.try = c.reads.receive, c.writes.send
 	return c
 }
+
+// WhenFull has each later Write call a function before it waits for the other end to read.
+func (c *Conn) WhenFull(waits func()) { c.writes.full = waits }
 
 func (c *Conn) Read(b []byte) (int, error) {
 	if len(b) == 0 {
@@ -74,6 +78,9 @@ func (t *transfer) send(fd uintptr) bool {
 	noteTransfer()
 	for t.errno = 0; t.n < len(t.bytes) && t.errno == 0; {
 		t.call(syscall.SYS_SENDTO, fd, syscall.MSG_NOSIGNAL)
+	}
+	if t.errno == syscall.EAGAIN && t.full != nil {
+		t.full()
 	}
 	return t.errno != syscall.EAGAIN
 }

@@ -154,7 +154,7 @@ func (s *session) forwardSignal(addr, as string, pid uint32, terminate bool) (fo
 		return false, err
 	}
 	target.User, target.Database = "", s.Cluster.Database
-	conn, err := wire.Dial(ctx, target, s.Login)
+	conn, err := wire.DialWith(ctx, target, s.Login, map[string]string{"application_name": forwarder})
 	if err != nil {
 		return false, sqlstate.Errorf(sqlstate.Retry, "the router of process %d, at %s, cannot be reached: %v", pid, addr, err)
 	}

@@ -1,6 +1,7 @@
 package front
 
 import (
+	"cmp"
 	"context"
 	"log/slog"
 	"slices"
@@ -19,7 +20,8 @@ import (
 const (
 	balancersNotice = 5 * time.Second
 	drainCheck      = 100 * time.Millisecond
-	alonePatience   = 3 // checks that find no other router ready
+	startPatience   = 3 * time.Second // for the first store, in which a login waits at a router that has just started
+	alonePatience   = 3               // checks that find no other router ready
 )
 
 // The stages of a router's life.
@@ -65,12 +67,15 @@ func (r *server) anotherIsReady(ctx context.Context) bool {
 }
 
 // turnAway refuses a login with the one code after which libpq tries the next host, if another router would serve it better.
-func (r *server) turnAway() error {
+// None can pass a signal on to this one's sessions.
+func (r *server) turnAway(signals bool) error {
 	switch {
-	case r.stage.Load() >= refusing:
+	case r.stage.Load() >= refusing && !signals:
 		return sqlstate.Errorf(sqlstate.CannotConnectNow, "this router is stopping")
 	case r.router.Stores.IsCutOff():
 		return sqlstate.Errorf(sqlstate.CannotConnectNow, "%v", store.ErrCutOff)
+	case r.router.Tracker.Latest().Catalog == nil && !r.router.Stores.First().Last().Valid() && time.Since(r.started) > startPatience:
+		return sqlstate.Errorf(sqlstate.CannotConnectNow, "%v", cmp.Or(r.router.Stores.Refusal(), errNoSchema))
 	}
 	return nil
 }

@@ -220,8 +220,11 @@ func (u *uplink) send(kind byte, body []byte) error {
 	return u.write(kind, body)
 }
 
+// repeatReport does not wait for a message that is being sent, since the store may read no more until its answers are taken.
 func (u *uplink) repeatReport() {
-	u.mu.Lock()
+	if !u.mu.TryLock() {
+		return
+	}
 	defer u.mu.Unlock()
 	if u.report != nil && time.Since(u.sent) > feedTick {
 		_ = u.write('d', u.report) // the stream ends too if this fails

@@ -17,6 +17,8 @@ import (
 
 var errClientGone = sqlstate.Errorf(sqlstate.ConnectionFailure, "connection to client lost")
 
+const stuckWrite = 500 * time.Millisecond
+
 // lookout watches a client's socket.
 type lookout struct {
 	socket net.Conn
@@ -24,6 +26,35 @@ type lookout struct {
 
 	interval atomic.Int64 // 0 while the session waits for its client
 	watching atomic.Bool
+	writes   atomic.Uint64 // that have ended
+	awaited  uint64        // the last that has had to wait
+}
+
+// awaitRoom comes before a write waits for the client. The session can do nothing meanwhile, so if it is ended, the write must fail.
+func (s *session) awaitRoom() {
+	l, write := &s.lookout, s.lookout.writes.Load()+1
+	if s.PID == 0 || l.awaited == write {
+		return
+	}
+	l.awaited = write
+	terminated := func() bool { return false }
+	if conn := s.Signalled(); conn != nil {
+		primary, pid := conn.Primary, conn.PID
+		terminated = func() (gone bool) { // its last message may be behind rows that the router has yet to read
+			return primary.Pool.QueryRow(primary.Context(), `SELECT NOT EXISTS (SELECT FROM pg_stat_get_activity($1))`, pid).Scan(&gone) == nil && gone
+		}
+	}
+	var check func()
+	check = func() {
+		switch {
+		case l.writes.Load() >= write:
+		case s.Death() != nil || terminated():
+			_ = l.socket.Close()
+		default:
+			time.AfterFunc(stuckWrite, check)
+		}
+	}
+	time.AfterFunc(stuckWrite, check)
 }
 
 // watch has the socket checked at an interval from now on, or not at all if that is 0.
@@ -66,7 +97,7 @@ type watchedWriter struct {
 
 func (w watchedWriter) Write(b []byte) (int, error) {
 	n, err := w.to.Write(b)
-	if err != nil {
+	if w.lookout.writes.Add(1); err != nil {
 		w.lookout.gone()
 	}
 	return n, err

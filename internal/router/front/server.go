@@ -58,6 +58,7 @@ type server struct {
 	batchPools   *pool.Pools
 	descriptions *lru.Cache[descriptionKey, *lazy.Value[*state.Description]]
 
+	started   time.Time
 	taking    context.Context // ends when it takes no more clients
 	stage     atomic.Int32
 	connected atomic.Int64 // clients, whether or not they have logged in
@@ -80,7 +81,7 @@ type common struct {
 // NewServer takes the pools of the router's batches, which count against a role's limit too. Orders carries out the commands of teams.
 func NewServer(router *state.Shared, self config.Router, hot *deferral.HotRows, batchPools *pool.Pools, orders order.Handler) (*server, error) {
 	_ = prometheus.Register(sessionsOpen) // a process may run several routers
-	r := &server{router: router, orders: orders, batchPools: batchPools, inquiries: combine.Queue[*inquiry]{Width: 2}}
+	r := &server{router: router, orders: orders, started: time.Now(), batchPools: batchPools, inquiries: combine.Queue[*inquiry]{Width: 2}}
 	var err error
 	if r.tls, r.binding, err = clientTLS(self); err != nil {
 		return nil, fmt.Errorf("router %s: %w", self.Name, err)
@@ -98,6 +99,8 @@ func NewServer(router *state.Shared, self config.Router, hot *deferral.HotRows, 
 	return r, nil
 }
 
+var errNoSchema = errors.New("the router has not yet read the schema")
+
 // Ready returns an error unless a load balancer should send it clients.
 func (r *server) Ready(context.Context) error {
 	switch r.router.Stores.Probe(); {
@@ -108,7 +111,7 @@ func (r *server) Ready(context.Context) error {
 	case r.router.Stores.Refusal() != nil:
 		return r.router.Stores.Refusal()
 	case r.router.Tracker.Latest().Catalog == nil:
-		return errors.New("the router has not yet read the schema")
+		return errNoSchema
 	}
 	return nil
 }

@@ -7,7 +7,6 @@ import (
 	"errors"
 	"io"
 	"maps"
-	"net"
 	"slices"
 	"strings"
 	"time"
@@ -18,6 +17,7 @@ import (
 
 	"cleave/internal/base/contain"
 	"cleave/internal/base/shortcut"
+	"cleave/internal/base/socket"
 	"cleave/internal/pg/auth"
 	"cleave/internal/pg/sqlstate"
 	"cleave/internal/pg/unsupported"
@@ -36,8 +36,9 @@ const (
 	newestMinor = 2 // of the protocol; 3.2 has only a longer cancel key
 )
 
-func (r *server) serveClient(conn net.Conn) {
+func (r *server) serveClient(conn *socket.Conn) {
 	s, leave := newSession(r, conn), func() {}
+	conn.WhenFull(s.awaitRoom)
 	defer func() { leave() }()
 	defer s.close() // a panic here ends the process, since flips and hot rows would wait for good for what the session has kept
 	if contain.Call(func() error { s.converse(&leave); return nil }) != nil {
@@ -74,7 +75,7 @@ func (s *session) logIn(leave *func()) error {
 	if database == "" {
 		database = user
 	}
-	role, err := s.authenticate(user)
+	role, err := s.authenticate(user, params["application_name"] == forwarder)
 	if err != nil {
 		return err
 	}
@@ -195,13 +196,16 @@ func (s *session) startupParameters(f *wire.Fields, minor uint32) (map[string]st
 	return params, f.Err()
 }
 
-func (s *session) authenticate(user string) (account, error) {
-	if err := s.turnAway(); err != nil {
+func (s *session) authenticate(user string, signals bool) (account, error) {
+	if err := s.turnAway(signals); err != nil {
 		return account{}, err
 	}
 	role, err := s.lookUp(user)
 	if err != nil {
-		return role, cmp.Or(s.turnAway(), err)
+		if why := s.Ready(s.Life); why != nil {
+			err = sqlstate.Errorf(sqlstate.CannotConnectNow, "%v", why)
+		}
+		return role, cmp.Or(s.turnAway(signals), err)
 	}
 	return role, s.checkPassword(user, role)
 }

@@ -84,6 +84,7 @@ END $$;
 
 -- setval has no hook, so its two forms are given a body that asks cleave.admit_setval first. It also keeps cleave's own
 -- sequences from the members of pg_write_all_data, who need no grant. The planner puts no body into itself, so the inner call is PostgreSQL's.
+-- Compiled code calls the body instead, which must not then be compiled in its turn.
 CREATE FUNCTION cleave.replace_setval() RETURNS void LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
 BEGIN
     PERFORM cleave.add_helpers($ddl$
@@ -92,6 +93,9 @@ BEGIN
         CREATE OR REPLACE FUNCTION pg_catalog.cleave_nextval(regclass) RETURNS bigint LANGUAGE internal STRICT AS 'nextval_oid';
         CREATE OR REPLACE FUNCTION pg_catalog.cleave_sequence(regclass) RETURNS regclass LANGUAGE plpgsql STRICT SET search_path = pg_catalog, pg_temp AS $body$
         BEGIN
+            IF current_setting('jit_above_cost')::float8 BETWEEN 0 AND 1000 * current_setting('cpu_operator_cost')::float8 + current_setting('cpu_tuple_cost')::float8 THEN
+                PERFORM set_config('jit', 'off', true);
+            END IF;
             IF to_regnamespace('cleave') IS NOT NULL AND to_regproc('cleave.admit_setval') IS NOT NULL THEN
                 IF (SELECT relnamespace = to_regnamespace('cleave') AND NOT pg_has_role(relowner, 'USAGE') FROM pg_class WHERE oid = $1) THEN
                     RAISE insufficient_privilege USING MESSAGE = format('permission denied for sequence %s', $1);
