@@ -8,7 +8,7 @@ const (
 	Cursor             Kind = "A function that uses another store's cursor or opens one name in two stores, and `FETCH` from a portal that has not run."
 	TemporaryElsewhere Kind = "Using a temporary table or function from code in another store. Also a temporary view, or a temporary table's trigger, that changes settings."
 	AdvisoryLock       Kind = "In another store than the first, an advisory lock in dynamic SQL or a cascade, and a procedure that commits under one."
-	Unplanned          Kind = "An aggregate whose own function is `setval` or `nextval`."
+	Unplanned          Kind = "An aggregate whose own function is `setval` or `nextval`, and `setval` in a recursive SQL function that gives `setval` an argument."
 	Currval            Kind = "`currval` or `lastval`, if the router did not keep the value. Stored code and cursors get only what their transaction drew in their store. Use `RETURNING`."
 	ClientAddress      Kind = "`inet_client_addr()` and `inet_client_port()` in a procedure that commits, and in stored code until cleave's user is a superuser."
 	Seed               Kind = "`random()` in a second store after `setseed`, until the next `setseed` or `DISCARD ALL`."

@@ -21,6 +21,8 @@ CALLS = [
     "CREATE OPERATOR pg_temp.### (leftarg = regclass, rightarg = bigint, function = setval); SELECT 'cleave.epoch_1' OPERATOR(pg_temp.###) 9",
     "SELECT setval('t_k_seq', setval('cleave.epoch_1', 9))",
     "CREATE FUNCTION pg_temp.nine() RETURNS bigint RETURN setval('cleave.epoch_1', 9); SELECT setval('t_k_seq', pg_temp.nine())",
+    """CREATE FUNCTION pg_temp.again(boolean) RETURNS bigint RETURN 1; CREATE OR REPLACE FUNCTION pg_temp.again(boolean) RETURNS bigint
+        RETURN CASE WHEN $1 THEN pg_temp.again(false) ELSE setval('cleave.epoch_1', 9) END; SELECT setval('t_k_seq', pg_temp.again(true))""",
 ]
 
 

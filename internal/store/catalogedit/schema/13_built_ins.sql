@@ -41,16 +41,16 @@ CREATE VIEW cleave.helpers AS
 SELECT oid FROM pg_proc WHERE proname >= 'cleave_' AND proname < 'cleave`' AND pronamespace = 'pg_catalog'::regnamespace AND oid >= 16384;
 
 -- A helper may be called by whoever may call its namesake. With none it is for everyone, or for nobody if it is named cleave_own_*.
--- Nor may anybody call cleave_setval, which asks no guard.
 -- pg_dump leaves out privileges that are recorded as the initial ones. No role depends on them.
 CREATE FUNCTION cleave.mirror_privileges() RETURNS void LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
 DECLARE
     twin record;
 BEGIN
     FOR twin IN SELECT p.oid, acl AS proacl FROM cleave.helpers JOIN pg_proc p USING (oid)
-        LEFT JOIN pg_proc namesake ON namesake.oid < 16384 AND namesake.proname = substr(p.proname, 8)::name AND namesake.proargtypes = p.proargtypes
+        LEFT JOIN pg_proc namesake ON namesake.oid < 16384 AND namesake.proname = substr(p.proname, 8)::name
+            AND (namesake.proargtypes = p.proargtypes OR namesake.proname = 'setval' AND namesake.pronargs = p.pronargs)
         LEFT JOIN pg_init_privs ON (objoid, classoid) = (p.oid, 'pg_proc'::regclass),
-        LATERAL (SELECT CASE WHEN p.proname ^@ 'cleave_own_' OR p.proname = 'cleave_setval' THEN ARRAY[makeaclitem(10, 10, 'EXECUTE', false)] ELSE namesake.proacl END) wanted (acl)
+        LATERAL (SELECT CASE WHEN p.proname ^@ 'cleave_own_' THEN ARRAY[makeaclitem(10, 10, 'EXECUTE', false)] ELSE namesake.proacl END) wanted (acl)
         WHERE (p.proacl::text, initprivs::text) IS DISTINCT FROM (acl::text, acl::text)
     LOOP
         UPDATE pg_proc SET proacl = twin.proacl WHERE oid = twin.oid;

@@ -31,8 +31,7 @@ $$;
 
 CREATE FUNCTION cleave.guard_setval() RETURNS void LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
 BEGIN
-    PERFORM cleave.replace_setval() WHERE cleave.is_superuser() AND (to_regproc('pg_catalog.cleave_sequence') IS NULL
-        OR (SELECT prosrc ~ 'cleave_setval' FROM pg_proc WHERE oid = 'setval(regclass, bigint)'::regprocedure)); -- as until format 11
+    PERFORM cleave.replace_setval() WHERE to_regtype('pg_catalog.cleave_settable') IS NULL AND cleave.is_superuser();
     PERFORM cleave.guard_fast_path() WHERE NOT cleave.guards_fast_path() AND cleave.is_superuser();
     IF EXISTS (SELECT FROM cleave.split) AND cleave.is_superuser() THEN -- not before, since this helper cannot report a bad name softly
         UPDATE pg_type SET typinput = to_regproc('cleave_own_input') WHERE oid = 'regclass'::regtype AND typinput = 'regclassin'::regproc;
@@ -83,19 +82,17 @@ BEGIN
 END $$;
 
 -- setval has no hook, so its two forms are given a body that asks cleave.admit_setval first. It also keeps cleave's own
--- sequences from the members of pg_write_all_data, who need no grant. The planner puts no body into itself, so the inner call is PostgreSQL's.
--- Compiled code calls the body instead, which must not then be compiled in its turn.
+-- sequences from the members of pg_write_all_data, who need no grant. Anyone can call what the body calls, so the guard is its argument's domain.
 CREATE FUNCTION cleave.replace_setval() RETURNS void LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
 BEGIN
+    PERFORM cleave.add_helpers(format('ALTER FUNCTION %s RENAME TO cleave_own_setval', oid::regprocedure)) -- as format 11 has them
+    FROM cleave.helpers JOIN pg_proc USING (oid) WHERE proname = 'cleave_setval' AND proargtypes[0] = 'regclass'::regtype;
     PERFORM cleave.add_helpers($ddl$
-        CREATE OR REPLACE FUNCTION pg_catalog.cleave_setval(regclass, bigint) RETURNS bigint LANGUAGE internal STRICT AS 'setval_oid';
-        CREATE OR REPLACE FUNCTION pg_catalog.cleave_setval(regclass, bigint, boolean) RETURNS bigint LANGUAGE internal STRICT AS 'setval3_oid';
+        CREATE OR REPLACE FUNCTION pg_catalog.cleave_own_setval(regclass, bigint) RETURNS bigint LANGUAGE internal STRICT AS 'setval_oid';
+        CREATE OR REPLACE FUNCTION pg_catalog.cleave_own_setval(regclass, bigint, boolean) RETURNS bigint LANGUAGE internal STRICT AS 'setval3_oid';
         CREATE OR REPLACE FUNCTION pg_catalog.cleave_nextval(regclass) RETURNS bigint LANGUAGE internal STRICT AS 'nextval_oid';
         CREATE OR REPLACE FUNCTION pg_catalog.cleave_sequence(regclass) RETURNS regclass LANGUAGE plpgsql STRICT SET search_path = pg_catalog, pg_temp AS $body$
         BEGIN
-            IF current_setting('jit_above_cost')::float8 BETWEEN 0 AND 1000 * current_setting('cpu_operator_cost')::float8 + current_setting('cpu_tuple_cost')::float8 THEN
-                PERFORM set_config('jit', 'off', true);
-            END IF;
             IF to_regnamespace('cleave') IS NOT NULL AND to_regproc('cleave.admit_setval') IS NOT NULL THEN
                 IF (SELECT relnamespace = to_regnamespace('cleave') AND NOT pg_has_role(relowner, 'USAGE') FROM pg_class WHERE oid = $1) THEN
                     RAISE insufficient_privilege USING MESSAGE = format('permission denied for sequence %s', $1);
@@ -104,8 +101,27 @@ BEGIN
             END IF;
             RETURN $1;
         END $body$ $ddl$);
-    PERFORM cleave.give_body('setval(regclass, bigint)', 'SELECT pg_catalog.setval(pg_catalog.cleave_sequence($1), $2)'),
-        cleave.give_body('setval(regclass, bigint, boolean)', 'SELECT pg_catalog.setval(pg_catalog.cleave_sequence($1), $2, $3)'), cleave.replan();
+    PERFORM cleave.add_helpers(format($ddl$
+        CREATE DOMAIN pg_catalog.cleave_settable AS regclass CONSTRAINT guard CHECK (VALUE IS NULL OR pg_catalog.cleave_sequence(VALUE) IS NOT NULL);
+        ALTER DOMAIN pg_catalog.cleave_settable OWNER TO %I$ddl$, pg_get_userbyid(10))) WHERE to_regtype('cleave_settable') IS NULL;
+    PERFORM cleave.add_helpers($ddl$
+        CREATE OR REPLACE FUNCTION pg_catalog.cleave_setval(cleave_settable, bigint) RETURNS bigint LANGUAGE internal STRICT AS 'setval_oid';
+        CREATE OR REPLACE FUNCTION pg_catalog.cleave_setval(cleave_settable, bigint, boolean) RETURNS bigint LANGUAGE internal STRICT AS 'setval3_oid';
+        -- The planner puts no body into itself. A recursive SQL function among the arguments could bring a second call there.
+        CREATE OR REPLACE FUNCTION pg_catalog.cleave_own_support_setval(bigint) RETURNS bigint LANGUAGE plpgsql STABLE PARALLEL SAFE
+        SECURITY DEFINER SET search_path = pg_catalog, pg_temp SET lc_messages = 'C' AS $body$
+        DECLARE
+            stack text;
+        BEGIN
+            GET DIAGNOSTICS stack = PG_CONTEXT;
+            IF stack ~ '^[^\n]*(\nSQL function ".*" during inlining)?\nSQL function "setval" during inlining' THEN
+                RAISE feature_not_supported USING MESSAGE = 'an argument of setval would call setval past the fence'; -- unsupported.Unplanned
+            END IF;
+            RETURN 0;
+        END $body$ $ddl$);
+    UPDATE pg_proc SET prosupport = 'cleave_own_support_setval'::regproc WHERE proname = 'setval' AND oid < 16384;
+    PERFORM cleave.give_body('setval(regclass, bigint)', 'SELECT pg_catalog.cleave_setval($1, $2)'),
+        cleave.give_body('setval(regclass, bigint, boolean)', 'SELECT pg_catalog.cleave_setval($1, $2, $3)'), cleave.replan();
 END $$;
 
 -- An aggregate calls its functions past the planner, and so without their bodies.
@@ -177,10 +193,10 @@ END $$;
 -- cleave's own setval, which passes that guard.
 CREATE FUNCTION cleave.set_sequence(seq regclass, value bigint, called boolean) RETURNS bigint LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
 BEGIN
-    IF has_function_privilege(to_regprocedure('pg_catalog.cleave_setval(regclass, bigint, boolean)'), 'EXECUTE') IS NOT TRUE THEN
+    IF has_function_privilege(to_regprocedure('pg_catalog.cleave_own_setval(regclass, bigint, boolean)'), 'EXECUTE') IS NOT TRUE THEN
         RETURN setval(seq, value, called);
     END IF;
-    RETURN cleave_setval(seq, value, called);
+    RETURN cleave_own_setval(seq, value, called);
 END $$;
 
 REVOKE ALL ON FUNCTION cleave.note_setval, cleave.guard_setval, cleave.guards_fast_path, cleave.guard_fast_path, cleave.replace_setval, cleave.refuse_unplanned_calls, cleave.write_nextval, cleave.guard_nextval, cleave.unguard_nextval, cleave.flag_fences, cleave.set_sequence FROM PUBLIC;

@@ -83,7 +83,9 @@ BEGIN
     DELETE FROM pg_am WHERE oid IN (SELECT guard FROM cleave.guard_methods) OR amname = 'cleave_tripwire';
     PERFORM cleave.swap_sequence_data() WHERE to_regproc('cleave_sequence_data') IS NOT NULL;
     PERFORM cleave.release_slot_reads();
+    PERFORM cleave.run_own_ddl('ALTER DOMAIN cleave_settable DROP CONSTRAINT guard') WHERE to_regtype('cleave_settable') IS NOT NULL;
     PERFORM cleave.run_own_ddl('DROP FUNCTION ' || string_agg(oid::regprocedure::text, ', ')) FROM cleave.helpers HAVING count(*) > 0;
+    PERFORM cleave.run_own_ddl('DROP DOMAIN cleave_settable') WHERE to_regtype('cleave_settable') IS NOT NULL;
     -- A publication of all tables has cleave's too, so nothing may write those from here on.
     PERFORM cleave.run_own_ddl(format('DROP EVENT TRIGGER %I', evtname)) FROM pg_event_trigger JOIN pg_proc f ON f.oid = evtfoid
     WHERE pronamespace = 'cleave'::regnamespace AND EXISTS (SELECT FROM cleave.whole_publications);
