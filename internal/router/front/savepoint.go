@@ -33,6 +33,7 @@ func (s *session) releaseSavepoint(r *state.Request) (string, error) {
 		return "", err
 	}
 	tx.Owe(tx.Log[at].Command("RELEASE"), nil)
+	tx.EndedMode = tx.EndedMode || slices.ContainsFunc(tx.Log[at:], func(l state.Logged) bool { return l.Mode })
 	kept := slices.DeleteFunc(tx.Log[at:], func(l state.Logged) bool { return l.Savepoint != "" || l.Mode }) // READ ONLY ends with its savepoint
 	tx.Log = tx.Log[:at+len(kept)]
 	s.Keys.Enforcer().Release(r.Name)

@@ -27,9 +27,7 @@ func (k *Keeper) NoteDefaults(its *pool.Defaults) bool {
 		if !had && !k.Settings.Has(name) && !slices.Contains(k.custom.late, name) {
 			k.custom.late = append(k.custom.late, name)
 		}
-		values := k.Settings.Values()
-		values[name] = value
-		k.Settings = pool.NewSettings(values)
+		k.Settings = k.Settings.With(name, value)
 	}
 	return k.Settings != before
 }

@@ -274,7 +274,7 @@ func (k *Keeper) LearnSettings(r *state.Request, leftovers wire.Query, take func
 				o.MayLast, o.MayBeLocal, o.MaySet = o.MayLast || a.Lasting, o.MayBeLocal || a.Local, o.MaySet || !a.Resets && (a.Name == name || speaksOf(r, name))
 			}
 		}
-		tx.Record(state.Logged{Query: q, Origin: o}, p)
+		tx.Record(state.Logged{Query: pool.UnlessSet(q), Origin: o}, p)
 	}
 	if string(results[2].Rows[0][0]) == "on" {
 		tx.Record(state.Logged{Query: wire.Query{SQL: `SET TRANSACTION READ ONLY`}, Mode: true}, p)
@@ -390,7 +390,7 @@ func (k *Keeper) KeepSettings(hangUp func() error) {
 	}
 	k.identifyRoles(after)
 	before := k.Settings
-	if k.Settings = pool.NewSettings(after); sources > 1 || sources == 1 && k.changed.Of(last).wiping && k.Settings.Key() != before.Key() { // no connection has all the changes
+	if k.Settings = pool.AcceptedSettings(after); sources > 1 || sources == 1 && k.changed.Of(last).wiping && k.Settings.Key() != before.Key() { // no connection has all the changes
 		if merged, err := k.envOn(last.Conn()); err != nil {
 			k.Doomed = state.ErrSessionLost(last.Store)
 		} else {

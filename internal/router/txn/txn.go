@@ -155,6 +155,7 @@ type Traits struct {
 	SettingsLast    bool // some of those changes may outlast it
 	SetLocally      bool // the router has answered some by itself
 	AsksLate        bool // a deferred trigger may ask for the text of its COMMIT
+	EndedMode       bool // it has released a savepoint under which it was READ ONLY
 	ResetAll        bool // which takes the router's own settings too, in each participant that replays it
 
 	catalog *catalog.Catalog // its own, once it has added a key between stores

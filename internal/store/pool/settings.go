@@ -1,12 +1,14 @@
 package pool
 
 import (
+	"encoding/json"
 	"maps"
 	"slices"
 	"strconv"
 	"strings"
 
 	"cleave/internal/pg/literal"
+	"cleave/internal/pg/sqlstate"
 	"cleave/internal/pg/wire"
 	"cleave/internal/sql/catalog"
 )
@@ -19,6 +21,8 @@ type Settings struct {
 	key    string            // the same, without those that are only Defined
 	scope  string            // the same, without what cannot change a statement's meaning
 	start  map[string]string // the options that its connections must have been started with
+
+	accepted bool
 }
 
 // StartsWith goes before a setting's name, for the value that a connection is started with, and that RESET goes back to.
@@ -49,6 +53,23 @@ func NewSettings(values map[string]string) *Settings {
 	return s
 }
 
+// AcceptedSettings is NewSettings for values that a store has taken from the session, under whatever rights it had then.
+func AcceptedSettings(values map[string]string) *Settings {
+	s := NewSettings(values)
+	s.accepted = true
+	return s
+}
+
+// With returns the settings with a name's value replaced.
+func (s *Settings) With(name, value string) *Settings {
+	values := map[string]string{}
+	maps.Copy(values, s.values)
+	values[name] = value
+	changed := NewSettings(values)
+	changed.accepted = s.accepted
+	return changed
+}
+
 // Values returns a copy of the settings.
 func (s *Settings) Values() map[string]string { return maps.Clone(s.values) }
 
@@ -66,9 +87,7 @@ func (s *Settings) Adding(name, value string) *Settings {
 	if s.Has(name) {
 		return s
 	}
-	values := map[string]string{name: value}
-	maps.Copy(values, s.values)
-	return NewSettings(values)
+	return s.With(name, value)
 }
 
 // Key is equal for equal settings.
@@ -113,6 +132,14 @@ func assignment(name, value string, local bool) wire.Query {
 	return wire.Text(`SELECT pg_catalog.set_config($1, $2, false)`, name, value)
 }
 
+// UnlessSet has an assignment do nothing if its setting has that value, since even that takes the right to change it.
+func UnlessSet(q wire.Query) wire.Query {
+	if name := string(q.Params[0]); !strings.Contains(name, ".") && ranks[name] == 0 {
+		q.SQL += ` WHERE pg_catalog.current_setting($1) OPERATOR(pg_catalog.<>) $2`
+	}
+	return q
+}
+
 // Use gives a connection that is in no transaction exactly these settings.
 func (c *Conn) Use(s *Settings) error {
 	switch {
@@ -128,6 +155,9 @@ func (c *Conn) Use(s *Settings) error {
 	err := c.Receive(nil)
 	if err == nil {
 		c.settle(s)
+	} else if s.accepted && !c.restores && sqlstate.Of(err) == sqlstate.InsufficientPrivilege {
+		c.restores = true
+		return c.Use(s)
 	}
 	return err
 }
@@ -143,7 +173,15 @@ func (c *Conn) QueueReset(s *Settings) (settled func()) {
 	c.QueueProof()
 	c.QueueSilent(&HideParameters)
 	c.queueDefinitions(s)
+	restores := s.accepted && c.restores
+	if restores {
+		all, _ := json.Marshal(s.values) // which are strings
+		c.QueueSilent(new(wire.Text(`SELECT cleave.restore_settings($1, $2)`, c.token(), string(all))))
+	}
 	for _, q := range Assignments(s.values, false) {
+		if unlessSet := UnlessSet(q); restores && unlessSet.SQL != q.SQL { // one that has its default must count as set all the same
+			q.SQL = unlessSet.SQL + ` OR (SELECT source OPERATOR(pg_catalog.<>) 'session' FROM pg_catalog.pg_settings WHERE pg_catalog.lower(name) OPERATOR(pg_catalog.=) $1)`
+		}
 		c.QueueSilent(&q)
 	}
 	return func() { c.settle(s) }

@@ -7,12 +7,13 @@ Promise: settings hold however they were set, and a statement gives one PostgreS
 Cause: a pooled connection is given the session's settings as the login, and only then its role (ranks, in store/pool/settings.go).
 The SET itself was judged under the role, or the function's owner.
 """
-# Expected to fail.
+import contextlib
 import pathlib
 import sys
 
 sys.dont_write_bytecode = True
 sys.path.insert(0, str(pathlib.Path(__file__).resolve().parents[1]))
+import psycopg
 from rig import CONTROL, answer, cluster, connect, plain, verdict
 
 SCHEMA = f"""
@@ -27,7 +28,8 @@ CASES = {
     "a role that may set it": ("SET ROLE loader", "SET session_replication_role = replica"),
     "a function that sets it back": ("SELECT load_quietly()",),
 }
-THEN = ("INSERT INTO notes VALUES (1)", "SHOW session_replication_role", "SELECT 1", "RESET ROLE")
+THEN = ("INSERT INTO notes VALUES (1)", "SHOW session_replication_role", "SELECT 1", "RESET ROLE", "SHOW session_replication_role",
+        "SET session_replication_role = local", "DISCARD ALL", "SHOW session_replication_role")
 
 
 def play(dsn: str, statements: tuple[str, ...]) -> list[object]:
@@ -44,4 +46,10 @@ with cluster("shared", nodes=1, routers=1) as c, plain() as reference:
         print(f"{name}\n  expected {expected}\n  got      {got}", flush=True)
         if got != expected:
             wrong.append(name)
+    for options in ("", "-c role=admin"):  # the login's own rights decide, also on a connection that another session has left so
+        with connect(router, user="job", password="secret", options=options) as conn:
+            answer(conn, "SET ROLE admin; SET session_replication_role = replica"), answer(conn, "SELECT 1")
+        with contextlib.suppress(psycopg.OperationalError):
+            connect(router, user="job", password="secret", options=options + " -c session_replication_role=replica").close()
+            wrong += [] if CONTROL else [f"a login with '{options}' and the setting"]
     verdict(not wrong, f"these differ from one PostgreSQL: {wrong}" if wrong else "all as on one PostgreSQL")

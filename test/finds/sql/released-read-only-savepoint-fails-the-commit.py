@@ -6,7 +6,6 @@ Promise: a statement gives one PostgreSQL's answer.
 Cause: a RELEASE is only owed to each store, and readyToCommit (router/txn/commit.go) sends what is owed only if settings have changed.
 The mode has left the log, so MayEndReadOnly is false, and the decision is inserted under the savepoint that is still read-only.
 """
-# Expected to fail.
 from pair import pair
 from rig import CONTROL, answer
 

@@ -7,7 +7,6 @@ Promise: settings last across stores however they were set, and a statement give
 Cause: LearnSettings (router/settings/settings.go) logs every setting that it reads back, changed or not, as a set_config for the other
 participants. They run that under the transaction's present role.
 """
-# Expected to fail.
 from pair import pair
 from rig import CONTROL, answer, connect
 
