@@ -11,6 +11,7 @@ import (
 
 	"github.com/soheilhy/cmux"
 
+	"cleave/internal/base/config"
 	"cleave/internal/base/secret"
 	"cleave/internal/store"
 )
@@ -26,7 +27,7 @@ func newGuard(addr string, passwords func() []string) guard {
 	return guard{loopback: store.IsLoopback(addr), passwords: passwords}
 }
 
-// lenient is for the pages that show nothing of the application's data. Their password is another, since a scraper gives it to any server.
+// lenient is for the pages that show nothing of the application's data. Their password is another, since a scraper keeps it.
 func (g guard) lenient(passwords func() []string) guard {
 	return guard{g.loopback, passwords, true}
 }
@@ -58,17 +59,18 @@ func (g guard) wrap(h http.Handler) http.Handler {
 
 // serveHTTP takes both HTTP and HTTPS on one port. The cluster's own members get its certificate and must show it too.
 // Others get one that browsers can read.
-func (p *Process) serveHTTP(listener net.Listener, mutual *tls.Config, name string) error {
-	own, err := secret.SelfSigned(name)
-	if err != nil {
-		return err
+func (p *Process) serveHTTP(listener net.Listener, c *config.Cluster, self config.Member) {
+	host, _, _ := net.SplitHostPort(self.HTTP)
+	mutual, security := c.TLS(), &tls.Config{MinVersion: tls.VersionTLS12}
+	security.GetCertificate = func(*tls.ClientHelloInfo) (*tls.Certificate, error) { // anew each time, so it follows a rotation
+		own, err := c.Secrets().InUse.WebCertificate(self.Name, host)
+		return &own, err
 	}
-	security := &tls.Config{Certificates: []tls.Certificate{own}, MinVersion: tls.VersionTLS12}
-	security.GetConfigForClient = func(hello *tls.ClientHelloInfo) (config *tls.Config, _ error) {
+	security.GetConfigForClient = func(hello *tls.ClientHelloInfo) (chosen *tls.Config, _ error) {
 		if hello.ServerName == secret.ServerName {
-			config = mutual
+			chosen = mutual
 		}
-		return config, nil
+		return chosen, nil
 	}
 	both := cmux.New(listener)
 	both.SetReadTimeout(p.server.ReadHeaderTimeout)
@@ -76,7 +78,6 @@ func (p *Process) serveHTTP(listener net.Listener, mutual *tls.Config, name stri
 		go func() { _ = p.server.Serve(l) }()
 	}
 	go func() { _ = both.Serve() }()
-	return nil
 }
 
 // WriteJSON answers a request with value.

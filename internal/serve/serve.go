@@ -86,10 +86,7 @@ func Start(c *config.Cluster, role, name string) (*Process, error) {
 			return nil, fmt.Errorf("serve HTTP for %s (is it running already?): %w", name, err)
 		}
 		p.running.Go(func() { <-ctx.Done(); _ = listener.Close() })
-		if err := p.serveHTTP(listener, c.TLS(), name); err != nil {
-			p.Close()
-			return nil, err
-		}
+		p.serveHTTP(listener, c, member)
 	}
 	p.Reports(func() string { return c.Secrets().Fingerprint() })
 	p.running.Go(func() {

@@ -3,6 +3,7 @@ package e2e
 import (
 	"context"
 	"crypto/tls"
+	"crypto/x509"
 	"encoding/base64"
 	"io"
 	"net/http"
@@ -77,8 +78,17 @@ func TestOutsideLoopbackNothingIsOpen(t *testing.T) {
 		require.ErrorContains(t, err, "remote error: tls", addr)
 	}
 
+	impostors, err := secret.New().WebAuthority()
+	require.NoError(t, err)
+	trusting := func(authority string) *tls.Config {
+		trusted := x509.NewCertPool()
+		require.True(t, trusted.AppendCertsFromPEM([]byte(authority)))
+		return &tls.Config{RootCAs: trusted, MinVersion: tls.VersionTLS12}
+	}
+	_, err = (&tls.Dialer{Config: trusting(string(impostors))}).DialContext(t.Context(), "tcp", router.HTTP)
+	require.ErrorContains(t, err, "unknown authority")
 	browser := &http.Client{
-		Transport:     &http.Transport{TLSClientConfig: &tls.Config{InsecureSkipVerify: true}}, //nolint:gosec // it is self-signed
+		Transport:     &http.Transport{TLSClientConfig: trusting(c.Run("dashboard", "--authority"))},
 		CheckRedirect: func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse },
 	}
 	get := func(url, password string) (int, string) {

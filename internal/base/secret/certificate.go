@@ -12,22 +12,21 @@ import (
 	"encoding/pem"
 	"math/big"
 	"sync"
-	"time"
 )
 
 // SelfSigned returns a new certificate for a server that clients trust by other means, such as SCRAM with channel
 // binding. That needs a signature algorithm that names a hash, so the cluster's Ed25519 certificate will not do.
 func SelfSigned(name string) (tls.Certificate, error) {
+	return issue(&x509.Certificate{Subject: pkix.Name{CommonName: name}}, nil, nil)
+}
+
+// issue makes a key and its certificate, which signs itself if there is no authority.
+func issue(template, authority *x509.Certificate, signer *ecdsa.PrivateKey) (tls.Certificate, error) {
 	key, err := ecdsa.GenerateKey(elliptic.P256(), rand.Reader)
 	if err != nil {
 		return tls.Certificate{}, err
 	}
-	template := &x509.Certificate{
-		Subject:   pkix.Name{CommonName: name},
-		NotBefore: time.Unix(0, 0),
-		NotAfter:  time.Date(9999, 12, 31, 0, 0, 0, 0, time.UTC),
-	}
-	der, err := x509.CreateCertificate(rand.Reader, template, template, key.Public(), key)
+	der, err := x509.CreateCertificate(rand.Reader, lasting(template), cmp.Or(authority, template), key.Public(), cmp.Or(signer, key))
 	if err != nil {
 		return tls.Certificate{}, err
 	}
@@ -56,9 +55,8 @@ func (s Secret) certificates() *[2]tls.Certificate {
 	}
 	key := ed25519.NewKeyFromSeed(s.derive("tls"))
 	sign := func(template, parent *x509.Certificate) tls.Certificate {
-		template.NotBefore, template.NotAfter = time.Unix(0, 0), time.Date(9999, 12, 31, 0, 0, 0, 0, time.UTC)
 		template.ExtKeyUsage = []x509.ExtKeyUsage{x509.ExtKeyUsageServerAuth, x509.ExtKeyUsageClientAuth}
-		der, err := x509.CreateCertificate(rand.Reader, template, cmp.Or(parent, template), key.Public(), key)
+		der, err := x509.CreateCertificate(rand.Reader, lasting(template), cmp.Or(parent, template), key.Public(), key)
 		if err != nil {
 			panic(err) // the template is constant
 		}

@@ -33,7 +33,8 @@ func controlCommand(a *app) *cobra.Command {
 }
 
 func dashboardCommand(a *app) *cobra.Command {
-	return &cobra.Command{
+	var authority bool
+	cmd := &cobra.Command{
 		Use:   "dashboard",
 		Short: "Print the dashboard's addresses and its password",
 		Args:  cobra.NoArgs,
@@ -41,6 +42,13 @@ func dashboardCommand(a *app) *cobra.Command {
 			c, err := a.cluster()
 			if err != nil {
 				return err
+			}
+			if authority {
+				text, err := c.Secret.WebAuthority()
+				if err != nil {
+					return err
+				}
+				return a.print(cmd, map[string]any{"authority": string(text)}, func(w io.Writer) { _, _ = w.Write(text) })
 			}
 			var urls []string
 			for _, m := range c.Control {
@@ -58,4 +66,6 @@ func dashboardCommand(a *app) *cobra.Command {
 			})
 		},
 	}
+	cmd.Flags().BoolVar(&authority, "authority", false, "print the certificate that signs those of the http addresses instead")
+	return cmd
 }
