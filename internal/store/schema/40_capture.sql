@@ -281,12 +281,12 @@ CREATE FUNCTION cleave.capture_triggers(rel oid) RETURNS oid[] LANGUAGE sql STAB
 RETURN ARRAY(SELECT oid FROM pg_trigger WHERE tgrelid = rel AND starts_with(tgname, 'cleave_capture'));
 
 -- A table's triggers, in bulk or not. Sessions in the replica role have their own, which spares the rest a WHEN. Among those, a
--- subscription's worker fires no statement trigger, so only a router's inserts are left to one.
+-- subscription's worker fires no statement trigger, so only a router's inserts are left to one. Anyone can set cleave.relay, but the relay is a superuser.
 CREATE FUNCTION cleave.capture_design(bulk boolean) RETURNS TABLE (name name, state "char", definition text) LANGUAGE sql IMMUTABLE AS $$
     SELECT name::name, state::"char", format('CREATE TRIGGER %s AFTER %s ON cleave.mould %s %s EXECUTE FUNCTION cleave.%s', name, events, level,
         'WHEN (' || condition || ')', CASE events WHEN 'TRUNCATE' THEN 'capture_truncate(%2$s)' ELSE 'capture_%1$s()' END)
     FROM (VALUES (CASE WHEN bulk THEN 'UPDATE OR DELETE' ELSE 'INSERT OR UPDATE OR DELETE' END, 'REFERENCING NEW TABLE AS cleave_inserted',
-        'NOT coalesce(current_setting(''cleave.relay'', true) = ''on'', false)')) v (by_row, in_bulk, not_relay), LATERAL (VALUES
+        'NOT coalesce(current_setting(''cleave.relay'', true) = ''on'' AND pg_has_role(session_user, 10::oid, ''MEMBER''), false)')) v (by_row, in_bulk, not_relay), LATERAL (VALUES
         ('cleave_capture', 'O', by_row, 'FOR EACH ROW', NULL),
         ('cleave_capture_replica', 'R', by_row, 'FOR EACH ROW', not_relay),
         ('cleave_capture_truncate', 'A', 'TRUNCATE', '', NULL),

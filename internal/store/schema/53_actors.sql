@@ -29,6 +29,19 @@ BEGIN
                 WHERE conrelid = part AND 'd' IN (confdeltype, confupdtype) AND cleave.is_code(adbin))));
 END $$;
 
+-- Says whether a trigger that uses these tables could run the application's code without naming it: that of a cast, a type or an
+-- operator, which can be another's negator, or of the tables' indexes, checks and statistics.
+CREATE FUNCTION cleave.has_unnamed_code(tables oid[]) RETURNS boolean LANGUAGE plpgsql STABLE SET search_path = pg_catalog, pg_temp SET jit = off AS $$
+BEGIN
+    RETURN EXISTS (SELECT FROM cleave.own_functions(concat(
+            (SELECT string_agg(':funcid ' || refobjid, ' ') FROM pg_depend
+                WHERE refclassid = 'pg_proc'::regclass AND classid = ANY ('{pg_cast,pg_type,pg_operator}'::regclass[])),
+            (SELECT string_agg(conbin, ' ') FROM pg_constraint WHERE contypid >= 16384 AND connamespace <> 'pg_catalog'::regnamespace),
+            (SELECT string_agg(cleave.trees_of(rel), ' ') FROM unnest(tables) rel))) f
+        WHERE (NOT prosecdef OR pronargdefaults > 0)
+            AND NOT EXISTS (SELECT FROM pg_depend WHERE (classid, objid, deptype) = ('pg_proc'::regclass, f.oid, 'e')));
+END $$;
+
 CREATE FUNCTION cleave.keep_actor(rel regclass, writing boolean) RETURNS void LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
 BEGIN
     IF cleave.lends_actor(rel, writing) THEN

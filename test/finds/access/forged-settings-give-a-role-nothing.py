@@ -1,8 +1,10 @@
 #!/usr/bin/python3
 """No router sees a setting that dynamic SQL or a direct client makes. So a role gives every cleave.* setting that a store's code reads each of several
 values, among them those of a router's own connection. It must still not use an old copy, break a key between stores, change another team's table,
-or write past a move. Nor may the values reach its pooled connection's next session. CONTROL=1 forges nothing."""
+or write past a move. Nor may the values reach its pooled connection's next session.
+EVERY=1 also forges each by itself. CONTROL=1 forges nothing."""
 import json
+import os
 import pathlib
 import sys
 
@@ -15,7 +17,8 @@ from roles import PASSWORD, everywhere, login
 SCHEMA = f"""CREATE ROLE guest LOGIN PASSWORD '{PASSWORD}'; CREATE ROLE owner;
     CREATE TABLE parents (id int PRIMARY KEY); CREATE TABLE children (parent int REFERENCES parents); CREATE TABLE moving (id serial PRIMARY KEY);
     INSERT INTO parents VALUES (1); INSERT INTO children VALUES (1);
-    GRANT ALL ON parents, moving, moving_id_seq TO guest; ALTER TABLE children OWNER TO guest; GRANT CREATE ON SCHEMA public TO guest"""
+    GRANT ALL ON parents, moving, moving_id_seq TO guest; ALTER TABLE children OWNER TO guest; GRANT CREATE ON SCHEMA public TO guest;
+    GRANT SET ON PARAMETER session_replication_role TO guest"""
 NAMES = r"""SELECT DISTINCT name[1] FROM (SELECT coalesce(pg_get_function_sqlbody(oid), prosrc) FROM pg_proc WHERE oid >= 16384
     UNION ALL SELECT pg_get_triggerdef(oid) FROM pg_trigger) code (text), regexp_matches(text, '_setting\(''cleave\.(\w+)''', 'g') name"""
 FORGE = "PERFORM set_config('cleave' || '.' || key, value, false) FROM json_each_text('%s')"
@@ -45,7 +48,7 @@ with cluster("shared,s1", nodes=1, routers=1) as c:
         genuine = {name: value for name, (value,) in zip(names, guest.execute(read, [names])) if value}
     assert len(names) > 30 and {"epochs", "catalog", "router"} <= genuine.keys(), (names, genuine)
     forgeries = [genuine] + [{**dict.fromkeys(names, value), **base} for value in ("on", "off", "", "999") for base in ({}, genuine)]
-    forgeries += [{**genuine, name: "on"} for name in names]
+    forgeries += [{**genuine, name: "on"} for name in names[::int(os.environ.get("EVERY", 5))] + ["relay"]]
     inserted = 0
     for forged in forgeries:
         for what, dsn, sql in (
@@ -61,7 +64,8 @@ with cluster("shared,s1", nodes=1, routers=1) as c:
         ):
             if attempt(dsn, forged, sql):
                 wrong.append(f"{what} with {dict(forged.items() - genuine.items())}")
-        inserted += sum(attempt(dsn, forged, "INSERT INTO moving DEFAULT VALUES") for dsn in (router, first))
+        for role in ("origin", "replica"):
+            inserted += sum(attempt(dsn, forged, f"SET LOCAL session_replication_role = {role}; INSERT INTO moving DEFAULT VALUES") for dsn in (router, first))
         with login(router, "guest") as guest:
             if (got := answer(guest, "UPDATE moving SET id = id WHERE false")) != "UPDATE 0" or guest.execute(read, [["catalog"]]).fetchall() != [(genuine["catalog"],)]:
                 wrong.append(f"the next session got {got}, or another catalog, after {forged}")
