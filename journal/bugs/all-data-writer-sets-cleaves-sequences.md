@@ -6,5 +6,5 @@
 - **Fix.** `setval` gets its body as soon as cleave's user is a superuser, and that refuses cleave's sequences to other roles. Those that hold a state have a step so large that `nextval` fails.
 - **Not chosen.** A sequence whose `pg_class` row is moved to `pg_toast` refuses that role in every way. But `pg_dump` and `pg_upgrade` leave it out while they keep the functions that name it,
   and each would have one name under a superuser and another before. A body for `nextval` would slow every insert.
-- **What is left.** A call that the planner does not replace: the fast-path protocol, an aggregate built on `setval`, or the helper `cleave_setval`. By one of those (N1, N36) a direct client could open an old copy and write it. A direct writer is now also held to the store's row in `cleave.authority`, which costs it one query a statement on a guarded table. Such a call can still stop a group's writes, or let a paused router's through. None happens by accident, and that role [can do as much on one PostgreSQL](../../experiments/fence/one_postgres_after_a_cut_over.py).
+- **What was left,** until [a later fix](all-data-writer-calls-setval-past-its-guard.md). A call that the planner does not replace: the fast-path protocol, an aggregate built on `setval`, or the helper `cleave_setval`. By one of those (N1, N36) a direct client could open an old copy and write it. A direct writer is now also held to the store's row in `cleave.authority`, which costs it one query a statement on a guarded table. Such a call can still stop a group's writes, or let a paused router's through. None happens by accident, and that role [can do as much on one PostgreSQL](../../experiments/fence/one_postgres_after_a_cut_over.py).
 - **Test.** `test/finds/access/all-data-writer-sets-cleaves-sequences.py` and `access/all-data-writer-opens-an-old-copy.py`.

@@ -1,7 +1,8 @@
-# A setting that was made under a role stops its session
+# A setting made under a role stopped its session
 
-- **Found by:** An outside test that played random settings and roles against one PostgreSQL.
-- **Showed as:** After `SET ROLE admin; SET session_replication_role = replica`, every statement got `42501`, until `DISCARD ALL`. So it did after a `SECURITY DEFINER` function had left that setting. Nothing had moved.
-- **Cause:** A pooled connection takes the session's settings as the login, and its role last. The `SET` had been judged with other rights.
-- **Fix:** Open.
-- **Test:** `test/finds/access/setting-made-under-a-role-stops-its-session.py`
+- **Found by** an outside test, run by a model.
+- **How it showed.** After `SET ROLE` and a setting that only that role may make, every statement got `42501`.
+- **Cause.** A pooled connection is given the session's settings as the login.
+- **Fix.** If that is refused, and a store has accepted the values from this session, cleave's superuser sets them. Start-up options and extensions' settings are never set so.
+- **Cost.** About a millisecond for each later reset of such a connection. It takes cleave's user to be a superuser.
+- **Test.** `access/setting-made-under-a-role-stops-its-session.py`.

@@ -1,7 +1,8 @@
-# A superuser's setting fails a transaction in its second store
+# A superuser's setting failed in a second store
 
-- **Found by:** An outside test that played random settings and roles against one PostgreSQL.
-- **Showed as:** `42501` in another store, or at `COMMIT`, after a `SECURITY DEFINER` function had run `SET LOCAL session_replication_role`. A function that only set a tenant did the same, if the session had a superuser's setting and then `SET ROLE`.
-- **Cause:** `LearnSettings` logs every setting that it reads back, changed or not. The other participants repeat those under the present role.
-- **Fix:** Open.
-- **Test:** `test/finds/sql/superusers-setting-fails-in-a-second-store.py`
+- **Found by** an outside test, run by a model.
+- **How it showed.** After a function had changed any setting, the transaction got `42501` in its next store.
+- **Cause.** All settings that were read back were repeated there under the present role, changed or not.
+- **Fix.** One that already has its value is left alone.
+- **Cost.** A function that leaves such a setting changed for the rest of its transaction still gets `42501` in another store.
+- **Test.** `sql/superusers-setting-fails-in-a-second-store.py`.

@@ -1,0 +1,49 @@
+# What can a role's input do to cleave?
+
+Two messages from any role ended a router, and a third passed the guard of cleave's settings. This entry is about the kinds behind those.
+
+## Panics
+
+| Option | Outcome |
+| --- | --- |
+| Recover on all 340 goroutines | Rejected. The queue of hot rows, a batch and a commit change shared state step by step. A batch that failed after its decision would run again. Their process's end is a fault that the protocols already survive. |
+| Give a helper goroutine's panic to its session as an error | Rejected. The session would go on, with a pipeline half queued. |
+| **Contain the jobs that read clients' input, and end the session** | Chosen. |
+
+Package `contain` runs a session, its `COPY` and its feed, the work ahead of a flip that reads definitions, and a coordinator's handlers. A panic in a part of a session's join, check or DDL is raised again in the session.
+The session then closes its connections, leaves its statement's stages, and rolls back. If the rollback panics too, the process ends, since a flip would wait for that session for good.
+
+Go cannot recover from a stack overflow. The cycles in the call graph were listed by a program, and those over the schema or over strings were read. Most are bounded by the parser's limit, or mark what they have seen. [The rest](bugs/deep-nesting-ends-the-router.md) now have bounds.
+`TestRandomMessagesEndNoSession` draws conversations from statements and names that meet. 3,000 of them found no panic.
+
+## Forged settings
+
+PostgreSQL lets any role set a custom setting, and `REVOKE` does not reach one that no library defines. So a router's guard can only catch mistakes, and the stores must not trust a value.
+`access/forged-settings-give-a-role-nothing.py` finds the 55 names in the stores' code, and forges them in 64 ways. No forgery used an old copy, broke a key or changed another team's table, and none reached a connection's next session.
+Those that grant something are signed, or are checked against the session's user.
+
+The first run found nothing, and the guess that this settled it was wrong. Reading showed that the capture trusted `cleave.relay` in the replica role, which the script had not tried. [That lost a write](bugs/forged-relay-hides-a-write-from-a-move.md).
+
+By reading, some settings still let a session spoil its own answers. `cleave.uses`, `cleave.reads` and `cleave.procedure` switch off checks of its own reads. `cleave.steady` skips the check that a policy's table did not change between a join's snapshots.
+A signature would not help there, since the session could read it in one statement and use it in the next. None of these was tried in a race.
+
+## setval
+
+`pg_write_all_data` may update every sequence, and the fence is made of sequences. `setval` has a body that asks a guard, and the body needs a helper that everyone may call.
+
+| Option | Outcome |
+| --- | --- |
+| The body calls `setval` itself, and the helper is private | Failed. Compiled code calls the body again. With `jit_above_cost = 0` a test ran for 249 s, and got `54001`. |
+| The helper is `SECURITY DEFINER` | It could not check its caller's privilege. |
+| **The helper's argument is a domain, whose check is the guard** | Chosen. It runs as the caller, however the helper is reached. |
+
+The planner puts no body into itself, and simplifies a call's arguments a second time within its body. So a recursive SQL function in an argument brought a bare `setval` there, under every option.
+A planner support function now refuses a call in that place. An aggregate on `setval` is refused when it is made.
+
+Left: an aggregate that is older than the guard, and a fast-path call in text before the first move.
+
+## Still open
+
+- **A role can hold one of cleave's locks.** They are advisory, and PostgreSQL has no privilege for one key. Not tried.
+- **Without a superuser, a direct client's DDL passes a group's role.** Only an event trigger runs before its commit, and only a superuser may make one.
+- **Roles that swap names directly keep each other's rights in other stores for up to 5 s**, under `SET ROLE`, and their logins get `28P01` there. It lasted 3 s when tried. Nothing fires for a change to roles, so a router would have to ask the first store in every transaction. That was not built.
