@@ -2,6 +2,7 @@ package router_test
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"sync"
 	"testing"
@@ -124,7 +125,16 @@ func TestGuestLeavesAtItsDecisionAndStillShowsFirst(t *testing.T) {
 		trap := h.Arm("commit/decided", clustertest.Wait)
 		amended := start(clerk, `COMMIT`)
 		trap.Wait()
-		require.NoError(t, <-placed)
+		select {
+		case err := <-placed:
+			require.NoError(t, err)
+		case err := <-amended:
+			t.Log("the order was decided so soon after the guest that the trap has caught it instead")
+			require.NoError(t, errors.Join(err, trap.Release(placed)))
+			return false
+		case <-time.After(clustertest.Timeout):
+			require.Fail(t, "the order waits for a guest that is decided")
+		}
 		assert.Equal(t, notes+1, number(t, direct, `SELECT n FROM notes`), insert)
 		require.NoError(t, trap.Release(amended))
 		return true
