@@ -73,6 +73,7 @@ type State struct {
 	Seeded        bool        `json:"seeded"`
 	Watched       bool        `json:"watched"` // event triggers report its DDL; otherwise coordinators poll for it
 	CanPrepare    bool        `json:"can_prepare"`
+	Feeds         bool        `json:"feeds"`    // it has a publication or a logical slot
 	Release       int         `json:"release"`  // PostgreSQL's, as in server_version_num
 	Defaults      string      `json:"defaults"` // changes with the settings that it has been given from the first store
 	Authority     []Authority `json:"authority"`

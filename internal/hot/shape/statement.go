@@ -1,6 +1,7 @@
 package shape
 
 import (
+	"cmp"
 	"slices"
 
 	"github.com/jackc/pgx/v5/pgtype"
@@ -141,6 +142,14 @@ func (s *Statement) findKey(name *pg.RangeVar, where *pg.Node, from []*pg.Node) 
 	}
 	s.picks = zip(lists)
 	return s.key != nil
+}
+
+// LocksAllKeys says whether an Update or a Lock takes each row that its key names, whatever else that row holds.
+func (s *Statement) LocksAllKeys() bool {
+	update, remove, query := s.tree.GetUpdateStmt(), s.tree.GetDeleteStmt(), s.tree.GetSelectStmt()
+	where := cmp.Or(update.GetWhereClause(), remove.GetWhereClause(), query.GetWhereClause())
+	return len(analyze.Operands(pg.BoolExprType_AND_EXPR, where)) == len(s.keyTerms) && !s.Table.RowSecurity &&
+		query.GetLimitOffset() == nil && (query.GetLimitCount() == nil || len(s.picks) == 1)
 }
 
 // columnOf returns the column of the statement's table that a reference means, or nil.

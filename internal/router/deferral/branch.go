@@ -43,6 +43,8 @@ func (d *Deferral) branchOut(r *state.Request) (shape.Obstacle, error) {
 	switch {
 	case at == nil || !at.Last().State.CanPrepare || d.unpreparable():
 		return shape.ErrReadsOn, err
+	case d.publishes(at, namesOf(r.Writes)):
+		return shape.ErrPublished, nil
 	case d.has(func(item *deferred) bool { return item.isUpdate() && (item.at == at || d.Tx.HasWritten(item.at)) }):
 		return shape.ErrSameStore, nil
 	case d.has(func(item *deferred) bool {

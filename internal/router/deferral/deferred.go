@@ -238,7 +238,10 @@ func (d *Deferral) commitRequest() (r *batch.Request, stores []*store.Store, spe
 			work.Steps = append(work.Steps, batch.Step{Spec: item.script.spec.Ref, Row: step.Row, Inputs: step.Inputs, Columns: step.Columns, Told: told, After: len(work.Inserts)})
 		}
 	}
-	r.DrawsEarly = !d.Off.Has(shortcut.EarlyIDs)
+	r.DrawsEarly = r.IDs && !d.Off.Has(shortcut.EarlyIDs)
+	if !d.ticket.taken && d.has(func(item *deferred) bool { return item.table.Published }) {
+		r.IDs = true // like an id, an event's place is settled before the batch has its rows, and stands only if nobody has them meanwhile
+	}
 	d.noteFires(&r.Request)
 	d.noteEmptied(r.Does)
 	return r, stores, specs

@@ -15,6 +15,7 @@ import (
 	"cleave/internal/hot/batch"
 	"cleave/internal/hot/shape"
 	"cleave/internal/pg/auth"
+	"cleave/internal/router/lazy"
 	"cleave/internal/router/state"
 	"cleave/internal/router/view"
 	"cleave/internal/serve"
@@ -47,6 +48,7 @@ type HotRows struct {
 	answers         *lru.Cache[statementKey, *sync.Map]
 	scarce          sync.Map // its keys are the rows that a session has stopped yielding on
 	lanes           *lru.Cache[laneKey, *rehearsalLane]
+	published       *lru.Cache[publishedKey, *lazy.Value[bool]]
 	containedWrites *lru.Cache[containedKey, *shape.ContainedWrite]
 }
 
@@ -54,6 +56,7 @@ type HotRows struct {
 func NewHotRows(r *state.Shared, pools *pool.Pools, coordinators *rpc.Client) *HotRows {
 	h := &HotRows{Shared: r, entrance: hot.NewEntrance()}
 	h.containedWrites, _ = lru.New[containedKey, *shape.ContainedWrite](maxShapes)
+	h.published, _ = lru.New[publishedKey, *lazy.Value[bool]](maxShapes)
 	h.lanes, _ = lru.New[laneKey, *rehearsalLane](maxShapes)
 	h.habits, _ = lru.New[string, *hot.Habit](maxShapes)
 	h.tables, _ = lru.New[tableKey, *definition](maxShapes)

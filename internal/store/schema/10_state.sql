@@ -109,6 +109,8 @@ BEGIN
             SELECT json_object_agg(r.store, json_build_object('stamp', r.stamp, 'seeded', r.seeded)) FROM cleave.roll r) END,
         'watched', cleave.is_watched(),
         'can_prepare', current_setting('max_prepared_transactions') <> '0',
+        'feeds', current_setting('wal_level') = 'logical'
+            AND (EXISTS (SELECT FROM pg_publication) OR EXISTS (SELECT FROM pg_replication_slots WHERE database = current_database())),
         'release', current_setting('server_version_num')::int,
         'defaults', (SELECT md5(setconfig::text) FROM pg_db_role_setting WHERE (setdatabase, setrole) = (0, 0) AND NOT m.first),
         'authority', CASE WHEN m.version <> known THEN (

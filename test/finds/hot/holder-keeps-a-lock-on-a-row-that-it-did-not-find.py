@@ -6,7 +6,6 @@ Its lock by key runs ahead of the barrier (lockAhead, in internal/router/exec/he
 whose second look at the condition fails, and no savepoint takes that first run back.
 The pause of a router only widens a window that every cross-store commit has. With CONTROL=1 the holder waits until that commit is answered.
 """
-# Expected to fail, by a race.
 import signal
 import threading
 import time

@@ -1,5 +1,4 @@
 #!/usr/bin/python3
-# Expected to fail.
 """Each transaction changes one product's row, and then writes an event to a published outbox that has moved to another store. The row's lock
 orders those events in one PostgreSQL. Once the row is hot, the outbox's feed has them in another order, so a reader that applies them
 ends with a value that the row does not have. That takes no fault and no setting. It also happens under hot_rows.merge_in_feeds,
@@ -19,6 +18,7 @@ from rig import CONTROL, cluster, connect, verdict
 CLIENTS, EACH = 12, 25
 SCHEMA = STOCK + """ALTER TABLE stock ADD price int, ADD history int[] DEFAULT '{}';
     CREATE TABLE outbox (id uuid PRIMARY KEY DEFAULT gen_random_uuid(), price int)"""
+WRITES = ["UPDATE stock SET price = %(price)s, history = history || %(price)s::int WHERE id = 1", "INSERT INTO outbox (price) VALUES (%(price)s)"]
 FEED = "SELECT data FROM pg_logical_slot_get_binary_changes('reader', NULL, NULL, 'proto_version', '1', 'publication_names', 'events')"
 
 
@@ -27,8 +27,8 @@ def reprice(dsn: str, first: int) -> None:
         for price in range(first, first + EACH):
             try:
                 with conn.transaction():
-                    conn.execute("UPDATE stock SET price = %(price)s, history = history || %(price)s::int WHERE id = 1", {"price": price})
-                    conn.execute("INSERT INTO outbox (price) VALUES (%s)", [price])
+                    for sql in WRITES[::-1] if first // 100 % 4 < 2 else WRITES:  # the event may come first
+                        conn.execute(sql, {"price": price})
             except psycopg.errors.SerializationFailure:
                 pass
 
