@@ -35,7 +35,7 @@ func keepsState(f *catalog.Function) bool {
 			}
 		}
 	case f.Builtin || f.Language == "internal":
-		return false // see namesSlots
+		return false // see stateInName
 	case f.Extension == "isn":
 		return f.Name == "isn_weak"
 	case f.Extension == "dblink":

@@ -2,6 +2,7 @@ package analyze
 
 import (
 	"bytes"
+	"cmp"
 	"regexp"
 	"slices"
 	"strings"
@@ -77,6 +78,7 @@ var (
 	trustedLanguages = []string{"", "sql", "plpgsql", "plperl", "pltcl", "plv8"} // a temporary function with a standard body names none
 	pythonReachesOut = regexp.MustCompile(`\b(import|open|exec|eval|compile|[GS]D)\b|__`)
 
+	makesSlot = regexp.MustCompile(`^pg_(create|copy)_(logical|physical)_replication_slot$`)
 	// ofSlots matches what uses the slots or the origins, which a next primary must have as the client has left them.
 	ofSlots = regexp.MustCompile(`^pg_(logical_slot_|(create|copy)_logical_replication_slot|drop_replication_slot|replication_slot_advance|` +
 		`replication_origin_(advance|create|drop|progress|session_progress)|show_replication_origin_status)`)
@@ -106,7 +108,7 @@ func (a *analysis) outsideInFunction(f *catalog.Function) {
 		}
 	}
 	if f.Builtin {
-		a.namesSlots(f.Name)
+		a.stateInName(f.Name)
 	}
 }
 
@@ -116,11 +118,13 @@ func (a *analysis) outsideInCopy(n *pg.CopyStmt) {
 	}
 }
 
-// namesSlots takes a built-in function's name, or a word of dynamic SQL.
-func (a *analysis) namesSlots(name string) {
+// stateInName takes a built-in function's name, or a word of dynamic SQL.
+func (a *analysis) stateInName(name string) {
 	l := &a.plan.State
 	l.UsesSlots = l.UsesSlots || ofSlots.MatchString(name)
 	switch name {
+	case "pg_backup_start": // which only the same connection can end
+		l.Stays = true
 	case "pg_replication_origin_session_setup":
 		l.SetsOrigin, l.Stays = true, true
 	case "pg_replication_origin_session_is_setup": // which a trigger may ask in any store, as long as the answer is no
@@ -130,13 +134,31 @@ func (a *analysis) namesSlots(name string) {
 
 // outsideInMessage takes the argument that says whether a logical message is transactional, or nil if that is not known.
 func (a *analysis) outsideInMessage(s scope, transactional *pg.Node) {
-	c := uncast(transactional).GetAConst()
-	if c != nil && s.own {
-		a.pinned[int(c.Location)] = true
-	}
-	if !c.GetBoolval().GetBoolval() {
+	if is, known := a.boolean(s, transactional); !is || !known {
 		a.plan.Outside = "function " + emitMessage
 	}
+}
+
+// temporarySlot keeps a session's connection if a call may make a slot that belongs to it.
+func (a *analysis) temporarySlot(s scope, function string, args []*pg.Node) {
+	if !makesSlot.MatchString(function) {
+		return
+	}
+	for i, arg := range args {
+		if named := arg.GetNamedArgExpr(); named != nil && named.Name == "temporary" || named == nil && i == 2 {
+			is, known := a.boolean(s, cmp.Or(named.GetArg(), arg))
+			a.plan.State.Stays = a.plan.State.Stays || is || !known
+		}
+	}
+}
+
+// boolean returns the value of such a constant, and records that the plan depends on it.
+func (a *analysis) boolean(s scope, n *pg.Node) (value, known bool) {
+	c := uncast(n).GetAConst()
+	if c.GetBoolval() != nil && s.own {
+		a.pinned[int(c.Location)] = true
+	}
+	return c.GetBoolval().GetBoolval(), c.GetBoolval() != nil
 }
 
 // outsiders are the names by which dynamic SQL could come to act outside its transaction.

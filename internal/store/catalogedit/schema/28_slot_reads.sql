@@ -20,12 +20,13 @@ BEGIN
 END $$;
 
 -- It leaves them alone while a view, a standard body or a grant has one, since a dump would give that the other name.
+-- Nor would a router of format 11 know it.
 CREATE FUNCTION cleave.hold_slot_reads() RETURNS void LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
 DECLARE
     built_ins oid[] := ARRAY(SELECT to_regproc(name) FROM cleave.slot_readers);
     call      text := ':funcid (' || array_to_string(built_ins, '|') || ') ';
 BEGIN
-    IF cleave.holds_slot_reads() OR EXISTS (SELECT FROM pg_proc WHERE oid = ANY (built_ins) AND proacl IS NOT NULL)
+    IF cleave.holds_slot_reads() OR EXISTS (SELECT FROM cleave.upgrade) OR EXISTS (SELECT FROM pg_proc WHERE oid = ANY (built_ins) AND proacl IS NOT NULL)
         OR EXISTS (SELECT FROM pg_rewrite WHERE oid >= 16384 AND ev_action::text ~ call) OR EXISTS (SELECT FROM pg_proc WHERE oid >= 16384 AND prosqlbody::text ~ call)
     THEN
         RETURN;
