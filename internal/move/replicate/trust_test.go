@@ -51,6 +51,8 @@ func TestAStoreTakesNoIndexOverThatIsNotKeptUp(t *testing.T) {
 	m.exec(m.system(m.follower), suspend)
 	require.False(t, m.isProved())
 	require.Equal(t, []Difference{{"public.t", "public.t_pkey", BrokenIndex}}, m.prove().Differences)
+	m.verify(true)
+	m.requireSame()
 
 	m.exec(m.system(m.owner), suspend)
 	_, err := m.stream.Prove(t.Context())
