@@ -87,8 +87,8 @@ func (s *session) serveFeed(name string, params map[string]string) error {
 	ctx, end := context.WithCancel(s.taking)
 	defer end()
 	context.AfterFunc(ctx, func() { _ = s.client.Close() })
-	f.uplink.to = to
-	contain.Go(func() { defer end(); f.ask() })
+	f.uplink.to, f.application, f.encoding = to, conn.Params["application_name"], conn.Params["client_encoding"]
+	contain.Go(func() { defer end(); f.ask(ctx) })
 	if at.External { // whose settings can change at any time
 		go func() { f.watchName(ctx, conn.PID); end() }()
 	}
@@ -102,6 +102,8 @@ type feed struct {
 	primary *store.Primary
 	uplink  uplink
 	ofSlots atomic.Bool // the client's last message may make, take or drop a slot
+
+	application, encoding string
 }
 
 func (f *feed) dial(at *store.Store, params map[string]string) (*wire.Conn, error) {
@@ -168,9 +170,12 @@ func (f *feed) confirm(ctx context.Context, slots bool) error {
 	return store.Sync(ctx, f.primary.Pool)
 }
 
-func (f *feed) ask() {
+func (f *feed) ask(ctx context.Context) {
 	for {
 		kind, body, err := f.in.Next()
+		if err == nil {
+			body, err = f.keepingTables(ctx, kind, body)
+		}
 		if err != nil {
 			return
 		}

@@ -1,6 +1,9 @@
 -- In a group's owner: what its publications stop publishing at the next flip. Package feed has the argument.
 CREATE TABLE cleave.leaving_feeds (group_id int, publication name, relation regclass, PRIMARY KEY (group_id, publication, relation));
 
+-- What they published until the last one, as subscribers list it.
+CREATE TABLE cleave.left_feeds (group_id int, publication name, relation regclass);
+
 CREATE TABLE cleave.feed_turns (
     group_id int PRIMARY KEY,
     turn     bigint NOT NULL,
@@ -143,6 +146,9 @@ BEGIN
         pg_current_wal_flush_lsn(), coalesce((SELECT min(s.timeline) FROM cleave.slots s), cleave.timeline()))
     WHERE group_id = grp AND grp IN (SELECT f.group_id FROM cleave.leaving_feeds f);
     PERFORM pg_stat_reset_replication_slot(slot) FROM cleave.feed_readers WHERE FOUND; -- which tells it from a later slot of its name
+    DELETE FROM cleave.left_feeds WHERE group_id = grp;
+    INSERT INTO cleave.left_feeds SELECT DISTINCT grp, pubname, relid FROM pg_publication, pg_get_publication_tables(pubname)
+    WHERE pubname IN (SELECT publication FROM cleave.leaving_feeds WHERE group_id = grp) AND (SELECT group_id FROM cleave.placements WHERE relation = relid) = grp;
     UPDATE cleave.listed_schemas l SET gone = gone || grp FROM pg_publication p
     WHERE p.oid = l.publication AND pubname IN (SELECT f.publication FROM cleave.leaving_feeds f WHERE group_id = grp);
     FOR ddl IN
@@ -154,5 +160,15 @@ BEGIN
     END LOOP;
 END $$;
 
-REVOKE ALL ON FUNCTION cleave.feeds_digest, cleave.feeds_are_ready, cleave.lacks_identity, cleave.take_feed_turn, cleave.admit_feed_turn, cleave.tidy_feeds,
+-- A subscriber skips the changes of any table that its last refresh has not listed. So for as long as it has yet to confirm a departed group's,
+-- this gives what to add to the query by which it lists them. It is known by its slot's name, or by that of the slot's reader.
+CREATE FUNCTION cleave.tables_still_fed(subscriber text, query text) RETURNS text LANGUAGE sql SET search_path = pg_catalog, pg_temp AS $$
+    SELECT coalesce(string_agg(DISTINCT format(' UNION SELECT %L, %L%s', nspname, relname, CASE WHEN query ~ 't[.]attnames|gpt[.]attrs' THEN ', NULL' END), ''), '')
+    FROM cleave.left_feeds JOIN cleave.feed_turns USING (group_id) JOIN pg_class c ON c.oid = relation JOIN pg_namespace n ON n.oid = relnamespace
+    WHERE strpos(query, quote_literal(publication)) > 0 AND EXISTS (
+        SELECT FROM pg_replication_slots LEFT JOIN pg_stat_activity ON pid = active_pid
+        WHERE readers ? slot_name AND confirmed_flush_lsn < until AND subscriber IN (slot_name, application_name))
+$$;
+
+REVOKE ALL ON FUNCTION cleave.tables_still_fed, cleave.feeds_digest, cleave.feeds_are_ready, cleave.lacks_identity, cleave.take_feed_turn, cleave.admit_feed_turn, cleave.tidy_feeds,
     cleave.next_feed_number, cleave.discard_feeds, cleave.open_publications, cleave.begin_feeds, cleave.end_feeds FROM PUBLIC;

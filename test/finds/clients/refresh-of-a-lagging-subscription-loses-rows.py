@@ -39,9 +39,8 @@ with logical("shared,s1", nodes=1) as c, plain(settings="-c wal_retrieve_retry_i
     said = flip.done.stdout + flip.done.stderr
     print(*(line for line in said.splitlines() if "has all" in line), sep="\n")
     for sql in advised(said, dsn):
-        if answer(subscriber, sql) == "ERROR P0001" and not CONTROL:  # which says to do this
-            subscriber.execute("TRUNCATE orders")
-            subscriber.execute(sql)
+        if answer(subscriber, sql) == "ERROR P0001":
+            verdict(False, "the refresh has taken the table away, so that it must be copied afresh")
     app.execute("INSERT INTO orders VALUES (3)")
     until(lambda: answer(subscriber, ROWS) == answer(app, ROWS), 20)
     verdict(answer(subscriber, ROWS) == answer(app, ROWS) or flip.done.returncode != 0,
