@@ -32,8 +32,15 @@ The designs below were judged by the writes that they fail. But a write that is 
 | Any other lone write, or one that draws ids | It is bound, and begins on a cut that lasts until its backend shows a snapshot. So a long one runs once. | A cut |
 
 A slow cut gives way to listings, and the reverse, for 20 tries. At `REPEATABLE READ` a lone write is given a checked snapshot beforehand, as a query is.
-One that cannot be repeated stays unchecked: it has dynamic SQL or changes its session, or its session is pinned to its connection.
+One that cannot be repeated always begins on a cut, and gets `40001` if that does not hold: it has dynamic SQL or changes its session, or its session is pinned to its connection.
 `TestWriteOrListOfKeysShowsNoCommitWithoutAnEarlierOne` forces the race for each.
+
+### One verdict
+
+The check first had a list of conditions under which it ran, and "needs none" and "cannot have one" were both `nil`. An outside test then found [six](bugs/lone-write-with-a-row-limit-sees-commits-out-of-order.md) [forms](bugs/spared-writes-and-locks-see-commits-out-of-order.md) that fell through.
+`orderOf` now gives each statement one verdict, and what matches no case begins on a cut. Two verdicts mean no check, and say why: a write in a block, and a utility statement.
+
+We looked again at a block's *first* write, which holds nothing and could start over as a lone one does. It was left: a checkout that begins by emptying its cart would pay the table below in every order, and its later writes would stay unchecked.
 
 ### Writes in a block
 

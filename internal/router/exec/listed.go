@@ -32,6 +32,9 @@ type readRecord struct {
 	locksByScan bool           // see strategy.LocksByScan
 	keys        *strategy.Keys // of a write or a locking read
 
+	bindsSnapshot bool // see strategy.BindsSnapshot
+	readsAtBind   bool // and it reads tables under that one
+
 	tame   bool // a run on old rows does no harm
 	quick  atomic.Bool
 	reruns atomic.Int32 // in a row
@@ -44,6 +47,7 @@ func (x *Executor) recordOf(st analyze.Statement) *readRecord {
 		record = &readRecord{tame: join.IsTame(st, x.Tx.View.Catalog), locksByScan: strategy.LocksByScan(st, x.Tx.View.Catalog)}
 		if len(st.Writes)+len(st.Locks) > 0 {
 			record.keys = strategy.KeysOf(st, x.Tx.View.Catalog)
+			record.bindsSnapshot, record.readsAtBind = strategy.BindsSnapshot(st)
 		}
 		st.BarrierMemo.Store(record)
 	}

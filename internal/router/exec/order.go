@@ -10,39 +10,9 @@ import (
 	"cleave/internal/router/strategy"
 	"cleave/internal/router/txn"
 	"cleave/internal/sql/analyze"
-	"cleave/internal/store"
 )
 
 var listingQuery = wire.Query{SQL: xact.ListingSQL}
-
-// ShowsOrder returns the crossed tables in which a query could show one commit without an earlier one. One row cannot, since its
-// writers wait for each other.
-func (x *Executor) ShowsOrder(marks *store.State, st analyze.Statement) []string {
-	if x.Tx.KeepsSnapshot() {
-		return nil
-	}
-	return x.scanned(marks, st)
-}
-
-func (x *Executor) scanned(marks *store.State, st analyze.Statement) []string {
-	if st.Kind != analyze.Select && st.Kind != analyze.Declare || len(st.Writes) > 0 {
-		return nil
-	}
-	tables := crossedTables(marks, st)
-	if tables == nil || x.pointMemoOf(st).byKey || len(st.Locks) > 0 && !x.recordOf(st).locksByScan {
-		return nil
-	}
-	return tables
-}
-
-func crossedTables(marks *store.State, st analyze.Statement) (tables []string) {
-	for _, rel := range st.Reads {
-		if name := rel.Root.Qualified; xact.Crossed(marks, name) {
-			tables = append(tables, name)
-		}
-	}
-	return tables
-}
 
 // keepInOrder comes before a statement whose snapshot its transaction keeps, and that no cut of all stores has given.
 func (x *Executor) keepInOrder(p *txn.Participant, r *state.Request) error {
@@ -76,22 +46,20 @@ func (x *Executor) keepInOrder(p *txn.Participant, r *state.Request) error {
 
 // runInOrder is runPlainly, on a snapshot that shows commits in the order of their decisions.
 func (x *Executor) runInOrder(p *txn.Participant, r *state.Request, how strategy.Strategy) (string, error) {
-	marks := p.Store.Last().State
-	if len(marks.Marks) == 0 || how != strategy.Alone && how != strategy.Inside {
+	if len(p.Store.Last().State.Marks) == 0 || how != strategy.Alone && how != strategy.Inside {
 		return x.runPlainly(p, r, how)
 	}
-	if tables, keys := x.scannedByLoneWrite(p, r); tables != nil {
-		return x.writeInOrder(p, r, tables, keys)
-	}
-	tables := x.ShowsOrder(marks, r.Statement)
-	if listed, keys := x.listsKeysToLock(marks, r); tables == nil && listed != nil {
+	check, tables, keys := x.orderOf(p, r)
+	switch check {
+	case needless, inBlock, inUtility:
+		return x.runPlainly(p, r, how)
+	case onCut, byStartingOver:
+		return x.writeInOrder(p, r, tables, keys, check == byStartingOver)
+	case byKeys:
 		if tag, done, err := x.lockAllKeys(p, r, keys); done {
 			return tag, err
 		}
-		tables = listed
-	}
-	if tables == nil {
-		return x.runPlainly(p, r, how)
+	case atBind:
 	}
 	if r.Kind == analyze.Declare || r.Portal.BindOnly {
 		return x.openInOrder(p, r, tables)
@@ -124,11 +92,15 @@ func (x *Executor) planInOrder(p *txn.Participant, tables []string, take func() 
 	return err
 }
 
-// bindInOrder takes a query's snapshot, which PostgreSQL does at its Bind. Nothing of it runs, so that can be repeated.
 func (x *Executor) bindInOrder(p *txn.Participant, r *state.Request) error {
-	if len(r.Writes) > 0 {
+	if r.Order.Judged {
 		return x.queueWriteInOrder(p, r)
 	}
+	return x.bindQueryInOrder(p, r)
+}
+
+// bindQueryInOrder takes a query's snapshot, which PostgreSQL does at its Bind. Nothing of it runs, so that can be repeated.
+func (x *Executor) bindQueryInOrder(p *txn.Participant, r *state.Request) error {
 	var sink wire.Sink = &x.relay
 	return x.planInOrder(p, r.InOrder, func() (before, after xact.Listing, err error) {
 		l := state.Listing{Twice: true}
@@ -174,7 +146,7 @@ func queueQuery(conn *wire.Conn, r *state.Request) {
 	}
 	switch {
 	case r.InOrder != nil:
-		if conn.QueueResume(r.Portal, &r.Tag); len(r.Writes) > 0 && !r.Order.OnCut {
+		if conn.QueueResume(r.Portal, &r.Tag); r.Order.Judged && !r.Order.OnCut {
 			conn.QueueInto(&listingQuery, &r.Order.Listing.After)
 		}
 	case l == nil || !l.Twice:

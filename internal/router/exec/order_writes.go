@@ -10,16 +10,13 @@ import (
 	"cleave/internal/base/shortcut"
 	"cleave/internal/commit/xact"
 	"cleave/internal/pg/sqlstate"
-	"cleave/internal/pg/wire"
 	"cleave/internal/router/state"
 	"cleave/internal/router/strategy"
 	"cleave/internal/router/txn"
-	"cleave/internal/sql/analyze"
-	"cleave/internal/store"
 )
 
-// A write takes its snapshot as it runs, so that can be judged only afterwards. One that is a whole transaction can then start over.
-// If it is quick, it runs between two listings in its own flight. Otherwise, and at a second try, it begins on a cut.
+// A write takes its snapshot as it runs, so that can be judged only afterwards. One that begins a transaction can mostly start over.
+// If it can and is quick, it runs between two listings in its own flight. Otherwise, and at a second try, it begins on a cut.
 // See journal/order-of-commits.md.
 
 // keysNamed returns how many rows a write or a locking read can find by a unique key, or false if it may read any.
@@ -39,20 +36,7 @@ func rowsOf(tag string) int {
 	return n
 }
 
-// listsKeysToLock returns the crossed tables of a query that locks rows by several keys, and how many those are.
-func (x *Executor) listsKeysToLock(marks *store.State, r *state.Request) (tables []string, keys int) {
-	if len(r.Locks) == 0 || len(r.Writes) > 0 || r.Kind != analyze.Select || x.Tx.KeepsSnapshot() {
-		return nil, 0
-	}
-	if tables = crossedTables(marks, r.Statement); tables != nil {
-		if keys, _ = x.keysNamed(r); keys > 1 {
-			return tables, keys
-		}
-	}
-	return nil, 0
-}
-
-// lockAllKeys runs such a query, and says whether it has found them all. If not, its answer is taken back. It keeps its locks, so a
+// lockAllKeys runs a query that locks rows by several keys, and says whether it has found them all. If not, its answer is taken back. It keeps its locks, so a
 // second run finds those rows again.
 func (x *Executor) lockAllKeys(p *txn.Participant, r *state.Request, keys int) (tag string, done bool, err error) {
 	if r.Portal.BindOnly || r.Portal.MaxRows > 0 || r.Portal.Name != "" || !strategy.Transparent(r.Plan) || x.Off.Has(shortcut.FoundKeys) {
@@ -71,33 +55,15 @@ func (x *Executor) lockAllKeys(p *txn.Participant, r *state.Request, keys int) (
 
 func holdBack() (bool, error) { return false, nil }
 
-// scannedByLoneWrite returns the crossed tables in which a write that can start over could find one commit without an earlier one.
-// If it names its rows, it also returns how many.
-func (x *Executor) scannedByLoneWrite(p *txn.Participant, r *state.Request) (tables []string, keys int) {
-	if !r.Alone || len(r.Writes) == 0 || r.Blind || x.Tx.KeepsSnapshot() || r.Portal != (wire.Portal{Describe: r.Portal.Describe}) {
-		return nil, 0
-	}
-	if tables = crossedTables(p.Store.Last().State, r.Statement); tables == nil || !x.startsOver(p, r) {
-		return nil, 0
-	}
-	if keys, named := x.keysNamed(r); !named || keys > 1 {
-		return tables, keys
-	}
-	return nil, 0
-}
-
-func (x *Executor) startsOver(p *txn.Participant, r *state.Request) bool {
-	return strategy.Transparent(r.Plan) && !r.State.SetsSequences && x.Untouched([]*store.Store{p.Store})
-}
-
 // writeInOrder fails with txn.ErrOutOfOrder, and nothing sent, if the write is to start over.
-func (x *Executor) writeInOrder(p *txn.Participant, r *state.Request, tables []string, keys int) (tag string, err error) {
+func (x *Executor) writeInOrder(p *txn.Participant, r *state.Request, tables []string, keys int, mayStartOver bool) (tag string, err error) {
 	record, order := x.recordOf(r.Statement), &r.Order
 	if order.Tries++; order.Tries == 1 { // one that draws ids would leave a gap
 		order.OnCut = keys == 0 && (!record.quick.Load() || len(r.Sequences) > 0) || x.Off.Has(shortcut.ListedWrites)
 	}
-	order.Listing, order.Confirm, r.InOrder = state.Listing{Twice: true}, nil, tables
-	defer func() { r.InOrder = nil }()
+	order.OnCut, order.Once = order.OnCut || !mayStartOver, !mayStartOver
+	order.Listing, order.Confirm, order.Judged, r.InOrder = state.Listing{Twice: true}, nil, true, tables
+	defer func() { order.Judged, r.InOrder = false, nil }()
 	err = x.Out.Provided(holdBack, func() (bool, error) {
 		tag, err = x.runPlainly(p, r, strategy.Inside)
 		if !order.Began.IsZero() {
@@ -111,7 +77,7 @@ func (x *Executor) writeInOrder(p *txn.Participant, r *state.Request, tables []s
 	if !errors.Is(err, txn.ErrOutOfOrder) {
 		return tag, err
 	}
-	if order.OnCut = !order.OnCut; order.Tries >= txn.MostWriteTries {
+	if order.OnCut = !order.OnCut; order.Once || order.Tries >= txn.MostWriteTries {
 		return "", txn.ErrNoOrder
 	}
 	return "", cmp.Or(x.confirmHarmless(p, r), err)
@@ -119,11 +85,26 @@ func (x *Executor) writeInOrder(p *txn.Participant, r *state.Request, tables []s
 
 // queueWriteInOrder binds a write, which waits for its tables' locks, and readies what is to vouch for the snapshot of its run.
 func (x *Executor) queueWriteInOrder(p *txn.Participant, r *state.Request) (err error) {
-	order := &r.Order
-	if p.Conn().QueueBind(&r.Query, ""); !order.OnCut {
+	order, record := &r.Order, x.recordOf(r.Statement)
+	if record.readsAtBind {
+		if err := x.bindQueryInOrder(p, r); err != nil {
+			return err
+		}
+	} else {
+		p.Conn().QueueBind(&r.Query, r.Portal.Name)
+	}
+	switch {
+	case !order.OnCut:
 		p.Conn().QueueBeside(&listingQuery, &order.Listing.Before)
-	} else if err = x.Tx.Send(p, &x.relay); err == nil {
+	case record.bindsSnapshot: // and no cut could last for those that its functions take
+	default:
+		if err = x.Tx.Send(p, &x.relay); err != nil {
+			return err
+		}
 		order.Confirm, err = x.Tx.CutUntilSnapshot(p, r.InOrder)
+		for tries := 1; order.Once && errors.Is(err, txn.ErrOutOfOrder) && tries < txn.MostWriteTries/2; tries++ { // nothing has run
+			order.Confirm, err = x.Tx.CutUntilSnapshot(p, r.InOrder)
+		}
 	}
 	if err == nil {
 		order.Began = time.Now()

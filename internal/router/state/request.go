@@ -150,6 +150,8 @@ type Listing struct {
 
 // WriteOrder is how a write that is a whole transaction gets a snapshot that shows commits in order.
 type WriteOrder struct {
+	Judged  bool // the statement that is running is such a write
+	Once    bool // it cannot start over
 	Tries   int
 	OnCut   bool // this one begins on a cut, and not between listings
 	Began   time.Time

@@ -32,7 +32,7 @@ func KeysOf(st analyze.Statement, c *catalog.Catalog) *Keys {
 	isOther := func(rel *catalog.Relation) bool {
 		return rel != table.Root && !slices.Contains(st.Rereads, rel) && !slices.Contains(st.Writes, rel)
 	}
-	if table == nil || !table.HasRows() || slices.ContainsFunc(st.Reads, isOther) {
+	if table == nil || !table.HasRows() || st.StableReads() || len(st.Steady) > 0 || slices.ContainsFunc(st.Reads, isOther) {
 		return nil
 	}
 	switch query := tree.GetSelectStmt(); {
@@ -45,6 +45,7 @@ func KeysOf(st analyze.Statement, c *catalog.Catalog) *Keys {
 	case len(query.GetFromClause()) == 1 && query.FromClause[0].GetRangeVar() != nil && !skipsLocked(tree):
 		keys := keysIn(query.WhereClause, nil, names[0], table)
 		counts := query.LimitCount == nil && query.LimitOffset == nil && analyze.Find[*pg.FuncCall](tree) == nil // or its rows are not those that it locks
+		counts = counts && waitsForUpdates(tree)
 		if keys != nil && (counts || keys.listed == 1 && keys.arrays == nil && !keys.Literal) {
 			return keys
 		}

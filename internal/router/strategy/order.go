@@ -13,7 +13,25 @@ import (
 // SKIP LOCKED does not count: it may leave any row out.
 func LocksByScan(st analyze.Statement, c *catalog.Catalog) bool {
 	tree, err := st.Tree()
-	return err == nil && analyze.Find[*pg.LockingClause](tree) != nil && !skipsLocked(tree) && KeysOf(st, c) == nil
+	return err != nil || (st.StableReads() || analyze.Find[*pg.RangeVar](tree) != nil) &&
+		!skipsLocked(tree) && KeysOf(st, c) == nil
+}
+
+// waitsForUpdates says whether a query has each row as its last writer left it. FOR KEY SHARE does not.
+func waitsForUpdates(tree *pg.Node) bool {
+	locks := analyze.Find[*pg.LockingClause](tree)
+	return locks != nil && !slices.ContainsFunc(locks, func(l *pg.LockingClause) bool { return l.Strength < pg.LockClauseStrength_LCS_FORSHARE })
+}
+
+// BindsSnapshot says whether PostgreSQL takes a statement's snapshot at its Bind, as it does for a query that writes only in its functions,
+// and whether any table is read under that snapshot.
+func BindsSnapshot(st analyze.Statement) (binds, reads bool) {
+	tree, err := st.Tree()
+	writes := func(cte *pg.CommonTableExpr) bool { return cte.GetCtequery().GetSelectStmt() == nil }
+	if err != nil || st.Kind != analyze.Select && st.Kind != analyze.Declare || slices.ContainsFunc(analyze.Find[*pg.CommonTableExpr](tree), writes) {
+		return false, false
+	}
+	return true, st.StableReads() || analyze.Find[*pg.RangeVar](tree) != nil
 }
 
 func skipsLocked(tree *pg.Node) bool {

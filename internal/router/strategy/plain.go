@@ -24,7 +24,7 @@ type Plain struct {
 // plainFields are all that such a plan may have. A statement that is a whole transaction in one store reads that store's time.
 var plainFields = fields.Allow[analyze.Plan](
 	"Kind", "Shape", "Params", "Path", "Version", "values", "Memo", "*Memo", "SeenToWrite",
-	"Reads", "Steady", "Writes", "MayWrite", "Changes", "Keys", "AfterTriggers", "Stored", "Sought",
+	"Reads", "Writes", "MayWrite", "Changes", "Keys", "AfterTriggers", "Stored", "Sought",
 	"Time.InText", "Time.Defaults", "Time.Stored", "Time.Spells", "Time.Keyword", "Time.Parses", "Time.Clock", "Time.Words",
 	"State.Calls", "State.Volatile", "State.Sorted",
 )

@@ -155,10 +155,15 @@ type Plan struct {
 	Path    []string // the search_path that names were resolved by
 	Version int64    // of the catalog
 
+	stableReads int // how many
+
 	inserts []*catalog.Relation
 	quiet   []*catalog.Relation // see NotifiesBeside
 	values  []int               // which of the statement's literals a parameter can replace
 }
+
+// StableReads says whether a function that is not volatile reads a table, which it does under the statement's own snapshot.
+func (p *Plan) StableReads() bool { return p.stableReads > 0 }
 
 // Flag is a memo that starts as false. Unlike an atomic.Bool, it can be copied with its plan.
 type Flag struct{ value atomic.Value }

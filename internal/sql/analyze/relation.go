@@ -30,6 +30,8 @@ func (a *analysis) read(s scope, r *catalog.Relation, lock bool) {
 	case r.HasRows():
 		if add(&p.Reads, r.Root); s.afresh {
 			add(&p.Rereads, r.Root)
+		} else if !s.own && !s.acting {
+			p.stableReads++
 		}
 		if lock {
 			add(&p.Locks, r.Root)
