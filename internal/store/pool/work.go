@@ -32,14 +32,13 @@ const topics = 251
 func (c *Conn) NoteSharedReads() { c.experience.sharedReads = time.Now() }
 
 // Fits says whether the connection can be given a session's settings, and then show no other.
-func (c *Conn) Fits(s *Settings) bool {
-	return maps.Equal(c.start, s.start) && (len(c.custom) == 0 || c.Stray(s, c.home.isRead) == "")
-}
+func (c *Conn) Fits(s *Settings) bool { return c.suits(s, Joining, Work{}) > 0 }
 
 // suits says how little must change before a session can use the connection, from 1 to perfect, or 0 if it cannot.
 func (c *Conn) suits(s *Settings, claim Claim, w Work) int {
 	past := &c.experience
-	if past.reads && !w.Reads && claim != Joining && time.Since(past.sharedReads) < standingFor || !c.Fits(s) {
+	if past.reads && !w.Reads && claim != Joining && time.Since(past.sharedReads) < standingFor || !maps.Equal(c.start, s.start) ||
+		len(c.custom) > 0 && c.Stray(s, c.home.isRead) != "" {
 		return 0
 	}
 	score := 0
