@@ -9,7 +9,7 @@ showed one dry run and acted on a second, with other options. Both went by one s
 
 `keeper.expire` makes one plan from one dry run, and is the only code that removes a backup. Unless the plan takes only what no backup needs, it first shows three things.
 
-1. The newest point is whole in every store, is later than each backup that goes, and restores from one after which all the log stays.
+1. The newest point is whole in every store, is later than each backup that goes, and the backup from which it would be restored stays, with all the log after it.
 2. The oldest backup that stays is of as much use as any that goes. pgBackRest counts a damaged one towards retention, and the points after that rest on the one before.
 3. Both still hold once `verify` has read every byte.
 
@@ -21,6 +21,9 @@ It takes a point itself if it lacks one.
 | A floor in the first store | That store may be the lost one, and a restore must not need it. |
 | Each keeps some whole point | Two stores can choose two points, and each take the other's. |
 | **Each keeps a point and all that follows it** | Chosen. Of two such points both keep the later, so they need no word with each other. |
+
+At first any backup that restored the point would do. But `expire --set` of the newest then counted on an older one, which another expiry was removing.
+A lock in the node's directory would not have reached a deposed primary's removal, so that command is refused unless the backup is damaged or has bad pages.
 
 | For a backup that is running | Verdict |
 | --- | --- |

@@ -1,7 +1,8 @@
-# Two expiries at once remove every backup
+# Two expiries at once removed every backup
 
-- **Found by:** An outside test of the operator's tools, run by a model.
-- **Showed as:** `expire --set` of the newer of two backups ran beside an ordinary expiry. Both ended well, and no backup or restore point was left.
-- **Cause:** `keeper.expire` holds no lock from its look to its removal, and each counted on the backup that the other took. `verify` lies between the two, so that can be hours.
-- **Fix:** open.
-- **Test:** `test/finds/operator/two-expiries-at-once-remove-every-backup.py`.
+- **Found by:** A tester of the latest fixes, a model.
+- **Showed as:** `expire --set` of the newer backup beside an ordinary expiry left none, and both ended well.
+- **Cause:** Each counted on the backup that the other took. [Reading every byte first](../expiry.md) had widened that window from milliseconds.
+- **Fix:** No expiry takes the backup from which the newest point would be restored.
+- **Cost:** The newest sound backup can be removed only once there is a later one.
+- **Test:** `operator/two-expiries-at-once-remove-every-backup.py`.

@@ -93,23 +93,18 @@ func (h *holding) without(plan pgbackrest.Expiry) *holding {
 }
 
 // canDoWithout judges a plan by names and sizes, which is quick, and then again once every byte has been read.
+//
+// The backup that a restore would take now must stay, with all the log after it. Whatever another expiry counts on, of this store or
+// another and however late it goes, is then either left or has been replaced by something later. So they need no lock.
 func (k *keeper) canDoWithout(ctx context.Context, history wal.History, held *holding, plan pgbackrest.Expiry) error {
 	if err := held.keepsItsStart(ctx, history, plan); err != nil {
 		return err
 	}
-	source := func() (string, error) { // a released store has no points, and is restored by pgBackRest itself
-		left := held.without(plan)
-		b, err := left.firstWhole(ctx, left.bases(history, math.MaxUint64))
-		return b.Label, err
+	at, err := k.latestPlace(ctx, held, plan)
+	if err != nil {
+		return err
 	}
-	if !k.cluster.HasOnlyStores() {
-		p, err := k.repo.newest(ctx, held.repo.Key)
-		if err != nil {
-			return err
-		}
-		source = func() (string, error) { return held.stillRestores(ctx, p, plan) }
-	}
-	if _, err := source(); err != nil {
+	if _, err := held.without(plan).backupFor(ctx, history, at); err != nil {
 		return err
 	}
 	read, err := held.verify(ctx)
@@ -119,11 +114,52 @@ func (k *keeper) canDoWithout(ctx context.Context, history wal.History, held *ho
 	if err != nil {
 		return err
 	}
-	label, err := source()
-	if err == nil && label != "" && !read.Valid[label] {
-		err = fmt.Errorf("pgbackrest verify has not read backup %s", label)
+	label, err := held.backupFor(ctx, history, at)
+	switch {
+	case err != nil:
+		return err
+	case !slices.ContainsFunc(held.without(plan).backups, func(b pgbackrest.Backup) bool { return b.Label == label }):
+		return fmt.Errorf("backup %s is the one that a restore would take; take a later one first", label)
+	case !read.Valid[label]:
+		return fmt.Errorf("pgbackrest verify has not read backup %s", label)
 	}
-	return err
+	return nil
+}
+
+// latestPlace returns the store's in the newest point, which must be later than each backup that goes. There is none if the store is not
+// in use, or has been released and is restored by pgBackRest itself.
+func (k *keeper) latestPlace(ctx context.Context, held *holding, plan pgbackrest.Expiry) (at Place, _ error) {
+	if k.cluster.HasOnlyStores() {
+		return at, nil
+	}
+	p, err := k.repo.newest(ctx, held.repo.Key)
+	if err != nil {
+		return at, err
+	}
+	early := func(b pgbackrest.Backup) bool { return p.Time.Unix() <= b.Timestamp.Stop } // the next point may have the store
+	if i := slices.IndexFunc(p.Stores, func(at Place) bool { return at.Stanza == held.stanza && at.System == held.system }); i >= 0 {
+		at = p.Stores[i]
+		early = func(b pgbackrest.Backup) bool {
+			return slices.Contains(plan.Backups, b.Label) && b.Archive.Stop >= at.Segment
+		}
+	}
+	if slices.ContainsFunc(held.backups, early) {
+		return at, errNoLaterPoint
+	}
+	return at, nil
+}
+
+// backupFor returns the one from which a place would be restored, or with no place the newest that is whole.
+func (h *holding) backupFor(ctx context.Context, history wal.History, at Place) (string, error) {
+	if at.Segment == "" {
+		b, err := h.firstWhole(ctx, h.bases(history, math.MaxUint64))
+		return b.Label, err
+	}
+	from, err := h.sourceFor(ctx, at)
+	if errors.Is(err, errLacks) {
+		err = fmt.Errorf("%w: for the newest, %w", errNoLaterPoint, err)
+	}
+	return from.label, err
 }
 
 // keepsItsStart fails if the oldest backup that stays is of less use than one that goes. pgBackRest counts any backup towards
@@ -150,35 +186,6 @@ func (h *holding) keepsItsStart(ctx context.Context, history wal.History, plan p
 		return err
 	}
 	return fmt.Errorf("backup %s cannot take the place of %s, and `expire --set=%[1]s` removes it: %[3]w", first.Label, earlier.Label, flaw)
-}
-
-// stillRestores returns the backup from which a point would be restored after a plan, if the store is in it. The point must be later than
-// each backup that goes. So every newer one does without them too, and the stores' expiries need not agree on a point.
-func (h *holding) stillRestores(ctx context.Context, p Point, plan pgbackrest.Expiry) (string, error) {
-	i := slices.IndexFunc(p.Stores, func(at Place) bool { return at.Stanza == h.stanza && at.System == h.system })
-	if i < 0 {
-		if p.Time.Unix() <= h.backups[len(h.backups)-1].Timestamp.Stop {
-			return "", errNoLaterPoint
-		}
-		return "", nil
-	}
-	at := p.Stores[i]
-	if slices.ContainsFunc(h.backups, func(b pgbackrest.Backup) bool {
-		return slices.Contains(plan.Backups, b.Label) && b.Archive.Stop >= at.Segment
-	}) {
-		return "", errNoLaterPoint
-	}
-	after, err := h.without(plan).sourceFor(ctx, at)
-	if errors.Is(err, errLacks) {
-		return "", fmt.Errorf("%w: for point %s, %w", errNoLaterPoint, p.Name, err)
-	} else if err != nil || !after.badPages {
-		return after.label, err
-	}
-	before, err := h.sourceFor(ctx, at)
-	if err == nil && !before.badPages {
-		err = fmt.Errorf("backup %s has pages with bad checksums, and %s has none", after.label, before.label)
-	}
-	return after.label, err
 }
 
 // confirmTerm succeeds only if no other node had been promoted after that term when it was called.

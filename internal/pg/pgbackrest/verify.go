@@ -10,15 +10,17 @@ import (
 
 // The lines of `verify`.
 var (
-	verifiedBackup = regexp.MustCompile(`(?m)backup: (` + labelPattern + `), status: ([^,]+),`)
+	verifiedBackup = regexp.MustCompile(`(?m)backup: (` + labelPattern + `), status: ([^,]+),.*(\n\s+missing: \d+, checksum invalid: 0, size invalid: 0, other: 0$)?`)
 	verifiedLog    = regexp.MustCompile(`(?m)archiveId: (\S+), total WAL checked: (\d+), total valid WAL: (\d+)`)
 	invalidSegment = regexp.MustCompile(`(?m)(?:invalid \w+|file missing) '?([\d.]+-\d+)/[0-9A-F]{16}/([0-9A-F]{24})-`)
 )
 
 // Verified is what has come of reading every byte of a stanza.
 type Verified struct {
-	Valid    map[string]bool // by label; a backup that it lacks has not been read to its end
-	Segments []string        // that are damaged
+	// Valid goes by label, and lacks a backup that has not been read to its end. Whether files are missing is for MissingFile to say,
+	// since before 2.47 `verify` looks for those that are stored by blocks under other names.
+	Valid    map[string]bool
+	Segments []string // that are damaged
 }
 
 // Verify reads the options' repository. It takes the folder of a database's log.
@@ -34,7 +36,7 @@ func parseVerified(archive, log string) (Verified, error) {
 	v := Verified{Valid: map[string]bool{}}
 	for _, m := range verifiedBackup.FindAllStringSubmatch(log, -1) {
 		if m[2] != "in-progress" {
-			v.Valid[m[1]] = m[2] == "valid"
+			v.Valid[m[1]] = m[2] == "valid" || m[2] == "invalid" && m[3] != ""
 		}
 	}
 	for _, m := range invalidSegment.FindAllStringSubmatch(log, -1) {

@@ -1,5 +1,4 @@
 #!/usr/bin/python3
-# Expected to fail, by a race.
 """A store has two full backups. An operator takes the newer one back with `cleave pgbackrest NODE -- expire --set=LABEL`, while an ordinary expiry, here a job's,
 removes the older. Both exit 0, no backup is left, and no point restores. No fault is needed. The window is as long as `verify`, which reads the whole stanza.
 Breaks R2 and R16, and docs/recovery.md's "A backup expires only once a later point is whole in every store".
