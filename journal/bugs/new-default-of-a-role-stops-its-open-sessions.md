@@ -1,7 +1,8 @@
-# A role's new default stops its open sessions
+# A role's new default stopped its open sessions
 
-- **Found by:** An outside test that changed roles' defaults under open sessions, beside one PostgreSQL.
-- **Showed as:** After `ALTER ROLE loader SET session_replication_role = replica`, or its `RESET`, that role's open sessions got `42501` for every statement. Nothing had moved.
-- **Cause:** `NoteDefaults` makes the old default a setting of the session's own. A pooled connection is given that as the login, which may not set it.
-- **Fix:** Open.
-- **Test:** `test/finds/access/new-default-of-a-role-stops-its-open-sessions.py`
+- **Found by** an outside test, run by a model.
+- **How it showed.** After `ALTER ROLE ... SET session_replication_role`, they got `42501` for every statement.
+- **Cause.** The old default becomes a setting of the session's, which a pooled connection was given as the login.
+- **Fix.** Once a login has been accepted, its settings are restored [as those made under a role](setting-made-under-a-role-stops-its-session.md) are.
+- **Cost.** None.
+- **Test.** `access/new-default-of-a-role-stops-its-open-sessions.py`.

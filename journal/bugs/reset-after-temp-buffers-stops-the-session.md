@@ -1,7 +1,8 @@
-# RESET ALL after temp_buffers stops the session
+# `RESET ALL` after `temp_buffers` stopped the session
 
-- **Found by:** An outside test that played settings against one PostgreSQL.
-- **Showed as:** A session set `temp_buffers`, used a temporary table and sent `RESET ALL`. Its statements in the first store then got `22023`, until `DISCARD ALL`.
-- **Cause:** The router keeps the default that it reads back as a setting of the session's own, and assigns it to the pinned connection. PostgreSQL checks an assignment, and does not check a reset.
-- **Fix:** Open.
-- **Test:** `test/finds/clients/reset-after-temp-buffers-stops-the-session.py`
+- **Found by** an outside test, run by a model.
+- **How it showed.** Every later statement in the first store got `22023`.
+- **Cause.** The default was assigned to the pinned connection. Once temporary buffers are in use, only `RESET` may name another number.
+- **Fix.** It is not assigned if the connection has that value.
+- **Cost.** None.
+- **Test.** `clients/reset-after-temp-buffers-stops-the-session.py`.

@@ -29,6 +29,8 @@ import (
 
 // Keeper follows what a session's statements do to its settings and roles.
 type Keeper struct {
+	admitted bool // a store has taken its start-up options from the login itself
+
 	*state.Session
 	*Shared
 
@@ -448,7 +450,7 @@ func (k *Keeper) Settle(p *txn.Participant) {
 	}
 }
 
-// AdoptSettings makes values the session's settings, outside a transaction. The store judges them even if the connection
+// AdoptSettings makes values the session's settings, outside a transaction. At a login, the store judges them even if the connection
 // has them already, as it may have taken them under rights that have been revoked.
 func (k *Keeper) AdoptSettings(values map[string]string) error {
 	if k.Settings != nil { // DISCARD ALL leaves them defined
@@ -459,7 +461,13 @@ func (k *Keeper) AdoptSettings(values map[string]string) error {
 		}
 	}
 	k.identifyRoles(values)
-	settings := pool.NewSettings(values)
+	settings, assignments := pool.NewSettings(values), pool.Assignments(values, true)
+	if k.admitted { // they are those of its login, or the defaults of that time
+		settings = pool.AcceptedSettings(values)
+		for i, q := range assignments {
+			assignments[i] = pool.UnlessSet(q)
+		}
+	}
 	return k.Tx.WithRetries(func() error {
 		conn, err := k.Pools.Get(k.Tx.Context(), k.Tracker.AnyStore(), k.Login, settings, pool.Alone)
 		if err != nil {
@@ -474,9 +482,10 @@ func (k *Keeper) AdoptSettings(values map[string]string) error {
 		if slices.ContainsFunc(RoleSettings, k.Settings.Has) { // under which the others could not be set
 			e, err = k.envOn(conn)
 		} else {
-			e, _, err = k.readEnv(conn, pool.Assignments(values, true)...)
+			e, _, err = k.readEnv(conn, assignments...)
 		}
 		if err == nil {
+			k.Settings, k.admitted = pool.AcceptedSettings(k.Settings.Values()), true
 			k.SetEnv(e)
 		}
 		return err

@@ -179,7 +179,9 @@ func (c *Conn) QueueReset(s *Settings) (settled func()) {
 		c.QueueSilent(new(wire.Text(`SELECT cleave.restore_settings($1, $2)`, c.token(), string(all))))
 	}
 	for _, q := range Assignments(s.values, false) {
-		if unlessSet := UnlessSet(q); restores && unlessSet.SQL != q.SQL { // one that has its default must count as set all the same
+		if unlessSet := UnlessSet(q); string(q.Params[0]) == "temp_buffers" { // once they are in use, only RESET can give another value
+			q = unlessSet
+		} else if restores && unlessSet.SQL != q.SQL { // one that has its default must count as set all the same
 			q.SQL = unlessSet.SQL + ` OR (SELECT source OPERATOR(pg_catalog.<>) 'session' FROM pg_catalog.pg_settings WHERE pg_catalog.lower(name) OPERATOR(pg_catalog.=) $1)`
 		}
 		c.QueueSilent(&q)

@@ -42,6 +42,13 @@ BEGIN
             AND NOT EXISTS (SELECT FROM pg_depend WHERE (classid, objid, deptype) = ('pg_proc'::regclass, f.oid, 'e')));
 END $$;
 
+-- For cleave check, which does not know what other tables the triggers use.
+CREATE FUNCTION cleave.lends_actor_to_triggers(rel oid) RETURNS boolean LANGUAGE sql STABLE SET search_path = pg_catalog, pg_temp AS $$
+    SELECT cleave.actor_has_more(rel) AND EXISTS (SELECT FROM pg_trigger JOIN pg_proc f ON f.oid = tgfoid
+        WHERE tgrelid = rel AND tgenabled <> 'D' AND tgtype & 24 <> 0 AND NOT (tgisinternal OR tginitdeferred OR prosecdef OR pronamespace = 'cleave'::regnamespace))
+        AND cleave.has_unnamed_code(ARRAY[rel])
+$$;
+
 CREATE FUNCTION cleave.keep_actor(rel regclass, writing boolean) RETURNS void LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
 BEGIN
     IF cleave.lends_actor(rel, writing) THEN

@@ -29,7 +29,13 @@ with cluster("shared,s1", nodes=1, routers=1) as c:
         CREATE TABLE hidden AS SELECT 1 AS n; ALTER TABLE hidden ENABLE ROW LEVEL SECURITY; GRANT SELECT ON hidden TO ann""")
     ann = login(router, "ann")
     ann.execute(SCHEMA)
-    c.split("parents", "parents", "s1")
+    c("group", "create", "parents", "--owner", "team", "--tables", "parents")
+    ann.execute(CASES["a domain"][0])
+    if not CONTROL and "FORCE ROW LEVEL SECURITY" not in " ".join(c("check", "parents", "--to", "s1", check=False).stdout.split()):
+        wrong.append("cleave check does not foresee a refusal")
+    ann.execute(CASES["a domain"][2])
+    c("move", "parents", "--to", "s1")
+    c("flip", "parents")
     ann.add_notice_handler(lambda notice: said.append(notice.message_primary))
     for n, (name, (make, code, drop)) in enumerate(CASES.items()):
         ann.execute(f"{make}; CREATE OR REPLACE FUNCTION fired() RETURNS trigger LANGUAGE plpgsql AS '{code} RETURN OLD; END'")

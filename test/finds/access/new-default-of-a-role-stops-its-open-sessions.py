@@ -6,7 +6,6 @@ Promise: a statement gives one PostgreSQL's answer.
 Cause: NoteDefaults (router/settings/defaults.go) makes the old default a setting of the session's own, and a pooled connection is given that
 as the login, which may not set it.
 """
-# Expected to fail.
 import pathlib
 import sys
 import time
@@ -29,7 +28,7 @@ def play(dsn: str) -> list[object]:
             while answer(connect(dsn, **LOADER), SHOW) == before:
                 assert time.monotonic() < deadline, "no new session has had the new default"
                 time.sleep(0.2)
-            answers += [answer(old, sql) for sql in ("INSERT INTO notes VALUES (1)", SHOW, "SELECT 1")]
+            answers += [answer(old, sql) for sql in ("INSERT INTO notes VALUES (1)", SHOW, "SELECT 1", "DISCARD ALL", SHOW)]
     return answers
 
 

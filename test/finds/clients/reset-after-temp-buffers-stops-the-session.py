@@ -6,7 +6,6 @@ Promise: settings and temporary tables last, and a statement gives one PostgreSQ
 Cause: after RESET ALL the router takes the value that it reads back, which is the default, for a setting of the session's own. It gives that to the
 pinned connection by set_config, which PostgreSQL refuses once a temporary table has been used. RESET itself is not checked.
 """
-# Expected to fail.
 import pathlib
 import sys
 
