@@ -185,7 +185,9 @@ func (tx *Tx) Open(p *Participant) error {
 	}
 	p.spare = false
 	if !p.begun && !p.reserved {
-		tx.session.BeginImplicit()
+		if tx.Begin == "" {
+			tx.session.BeginImplicit()
+		}
 		p.began = time.Now()
 	}
 	if err := tx.Connect(p); err != nil {
