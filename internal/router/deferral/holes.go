@@ -25,7 +25,10 @@ func (d *Deferral) FillHoles() error {
 		d.standByAnswers()
 		return nil
 	}
-	err := d.TurnHolder(shape.ErrReturns)
+	err := d.broken // after which a store would only say that its transaction has failed
+	if err == nil {
+		err = d.TurnHolder(shape.ErrReturns)
+	}
 	d.cutAtHole()
 	return err
 }

@@ -7,7 +7,6 @@ Promise: a transaction whose early answer turns out false gets 40001.
 Cause: the query makes the deferred statements run, and the insert's check fails before the update's hole is filled. session.fail
 (router/front/session.go) then calls FillHoles, which sends them again to the store that has failed, and prefers that error.
 """
-# Expected to fail.
 import psycopg
 from crowd import FILLER, SELL, STOCK, heat
 from rig import CONTROL, cluster, connect, verdict
