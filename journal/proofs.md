@@ -70,7 +70,16 @@ Outside tests then had five more ways to a wrong copy, and verification saw none
 | Fail the piece on a difference | It would fail again for good. A doubt commits with the position, keeps flips out, and leads to a report that names the rows. |
 | Verify the whole group before each flip | Hours, just when a way back is needed. |
 
-The check cannot see a key that finds no row in either store. That is left to the rule for types. A table with no key has no rows to look up: a change that finds no row casts doubt already, and its generated values are now always the owner's.
+The check cannot see a key that finds no row in either store. That is left to the rule for types. A table with no key has no rows to look up. So its inserts return what they have stored, which must be what came, and its generated values are always the owner's. If it is confined, its rows are only counted.
+
+Four runs each way, in turn, on four cores of a busy machine, with rows of six columns:
+
+| A drain of | Without the check | With it |
+| --- | --- | --- |
+| 100,000 updates | 0.41-0.46 s | 0.57-0.69 s |
+| 100,000 inserts | 0.24-0.30 s | 0.38-0.56 s |
+| One row in each of 100 tables | 19-32 ms | 36-50 ms |
+| 49 updates | 3-14 ms | 11-17 ms |
 
 **Types.** Verification hashes the text that the copy carries, so it cannot judge that text. Only listed types are trusted now, and any other value is printed, read back and compared byte for byte where it is stored.
 
@@ -82,7 +91,7 @@ The check cannot see a key that finds no row in either store. That is left to th
 
 Reading the contrib types' output for the list turned up one more: an `issn` prints without its issue's number.
 
-**Generated values.** To carry every stored one would be right by construction, but a carried table's writers take turns, and large tables often have a `tsvector`. So one is carried unless it calls only immutable built-in functions that print nothing. The batches' check is the net under that rule.
+**Generated values.** To carry every stored one would be right by construction, but a carried table's writers take turns, and large tables often have a `tsvector`. So one is carried unless it calls only immutable built-in functions, and prints no type that a setting has a say in. A million rows take 6.5 s so, against 3.8. The batches' check is the net under that rule.
 
 **Indexes.** DDL suspended an index by a look at the table's load that was neither locked nor, at `REPEATABLE READ`, current. It now locks the load, or gets `40001`. Whatever else may leave an index suspended, `cleave.take_over` declines the group.
 

@@ -244,7 +244,7 @@ func (b *batch) reload(t *table) error {
 	} else if !fits {
 		delete(b.loads, t.target.OID) // its missing keys are of no use now
 		b.loadsMoved = true
-		fmt.Fprintf(&b.ending, `SELECT cleave.keep_captured(%[2]d), cleave.restart_load(%[1]d, %[2]d); `, b.group, t.target.OID)
+		fmt.Fprintf(&b.ending, `SET LOCAL lock_timeout = '100ms'; SELECT cleave.keep_captured(%[2]d), cleave.restart_load(%[1]d, %[2]d); SET LOCAL lock_timeout = '1s'; `, b.group, t.target.OID)
 		return nil
 	}
 	return b.withPair(func(source, _ *pgx.Conn) error {

@@ -99,7 +99,7 @@ func (t *table) insertImages(images string) string {
 		values = fmt.Sprintf(`WITH typed AS MATERIALIZED (%s) SELECT * FROM typed
 			WHERE (SELECT cleave.set_locally(CASE WHEN count(*) > 0 THEN cleave.owners_settings(%d) END) IS NOT NULL FROM typed)`, values, t.target.OID)
 	}
-	return fmt.Sprintf(`INSERT INTO %s (%s) OVERRIDING SYSTEM VALUE %s`, t.relation(), names(t.stored()), values)
+	return fmt.Sprintf(`INSERT INTO %s AS t (%s) OVERRIDING SYSTEM VALUE %s`, t.relation(), names(t.stored()), values)
 }
 
 // keyPart is the value of the key's ith column in an outbox key.
@@ -152,11 +152,12 @@ func (t *table) keyAmong(keys []string) string {
 }
 
 // tally applies the net effect of a keyless table's changes. It continues a WITH list that defines changes (key, n).
-// A change that finds no row casts doubt on the table. A confined table's owner cannot note that, and leaves it for afterTally.
+// A change that finds no row casts doubt on the table, and so does a row that is not stored as it came. A confined table's owner cannot
+// note that, and leaves it for afterTally. It also prints under settings of its own by then, so its rows are only counted.
 func (t *table) tally() string {
-	doubts := `cleave.doubts (relation)`
+	doubts, hash := `cleave.doubts (relation)`, func(image string) string { return `hash_array(` + image + `)::numeric` }
 	if t.Confined {
-		doubts = stage + ` (n)`
+		doubts, hash = stage+` (n)`, func(string) string { return `1` }
 	}
 	return fmt.Sprintf(`,
 		net AS MATERIALIZED (
@@ -170,10 +171,11 @@ func (t *table) tally() string {
 					WHERE EXISTS (SELECT FROM net WHERE n < 0)) alike
 				WHERE nth <= -n))
 			RETURNING 1),
-		unfound AS (INSERT INTO %[5]s SELECT %[6]d WHERE (SELECT count(*) FROM gone) < (SELECT -sum(n) FROM net WHERE n < 0))
-		%[4]s; `,
+		stored AS (%[4]s RETURNING %[7]s AS hash)
+		INSERT INTO %[5]s SELECT %[6]d WHERE (SELECT count(*) FROM gone) < (SELECT -sum(n) FROM net WHERE n < 0)
+			OR (SELECT sum(hash) FROM stored) IS DISTINCT FROM (SELECT sum(n * %[8]s) FROM net WHERE n > 0); `,
 		t.relation(), t.parkedImage(), t.image(), t.insertImages(`(SELECT image, generate_series(1, n) FROM net WHERE n > 0 AND (SELECT count(*) FROM gone) >= 0)`), // so that the deletes come first
-		doubts, t.target.OID)
+		doubts, t.target.OID, hash(t.image()), hash("image"))
 }
 
 // parkedImage is image for an outbox entry f, which may be older than some columns.

@@ -2,6 +2,7 @@ package replicate
 
 import (
 	"fmt"
+	"strings"
 	"testing"
 
 	"github.com/jackc/pgx/v5"
@@ -221,6 +222,9 @@ func (m *move) exercise(c tableCase) {
 	m.requireSame()
 	for range 2 {
 		m.write(c.writes...)
+		if m.drain(); !strings.Contains(fmt.Sprint(c.writes), "TRUNCATE") {
+			require.True(m.t, m.isProved(), "a batch has cast doubt on a sound copy")
+		}
 		m.requireSame()
 		m.flip()
 	}

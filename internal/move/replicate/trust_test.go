@@ -15,17 +15,19 @@ func TestAMistakeOfTheRelayStopsTheFlip(t *testing.T) {
 	t.Parallel()
 	owner, follower := startServer(t), startServer(t)
 	for name, c := range map[string]struct {
-		check, mistake string
-		rows           int
+		constraints, mistake string
+		rows                 int
 	}{
-		"a changed value":     {"true", "NEW.v := 0; RETURN NEW", 1},
-		"a lost row":          {"true", "RETURN NULL", 1},
-		"in place":            {"true", "NEW.v := 0; RETURN NEW", 1000},
-		"of a confined table": {"v::text <> ''", "NEW.v := 0; RETURN NEW", 1},
+		"a changed value":      {"PRIMARY KEY", "NEW.v := 0; RETURN NEW", 1},
+		"a lost row":           {"PRIMARY KEY", "RETURN NULL", 1},
+		"in place":             {"PRIMARY KEY", "NEW.v := 0; RETURN NEW", 1000},
+		"confined":             {"PRIMARY KEY CHECK (v::text <> '')", "NEW.v := 0; RETURN NEW", 1},
+		"with no key":          {"", "NEW.v := 0; RETURN NEW", 1},
+		"confined with no key": {"CHECK (v::text <> '')", "RETURN NULL", 1},
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			m := newMoveOn(t, newDatabase(t, owner), newDatabase(t, follower), `CREATE TABLE t (id int PRIMARY KEY, v int CHECK (`+c.check+`))`,
+			m := newMoveOn(t, newDatabase(t, owner), newDatabase(t, follower), `CREATE TABLE t (id int `+c.constraints+`, v int)`,
 				`INSERT INTO t SELECT generate_series(1, 1000), 1`)
 			m.follow()
 			m.exec(m.follower.app, `CREATE FUNCTION cleave.err() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN `+c.mistake+`; END $$;
@@ -37,7 +39,7 @@ func TestAMistakeOfTheRelayStopsTheFlip(t *testing.T) {
 			require.ErrorIs(t, m.stream.DrainProved(t.Context()), ErrDoubted)
 			require.False(t, m.isProved())
 			m.exec(m.follower.app, `DROP TRIGGER err ON t`)
-			require.EqualValues(t, 1, m.verify(true).Differing)
+			require.NotZero(t, m.verify(true).Differing)
 			m.requireSame()
 		})
 	}
@@ -89,6 +91,14 @@ func TestDDLWhoseSnapshotHidesALoadIsRunAgain(t *testing.T) {
 	m.exec(migration, `ROLLBACK`)
 	resume()
 	m.requireSame()
+}
+
+func TestOnlyGeneratedValuesThatMayGoBySettingsAreCarried(t *testing.T) {
+	const table = `CREATE TABLE %s (id int PRIMARY KEY, j jsonb, f float8, g text GENERATED ALWAYS AS (%s) STORED);`
+	m := newMove(t, fmt.Sprintf(table+table+table+table, "searched", `length(to_tsvector('english', j))`, "parsed", `(j ->> 'n')::int + id`,
+		"printed", `f::text`, "divided", `sqrt(id)::text`), `SELECT`)
+	m.install()
+	require.Equal(t, []string{"public.divided", "public.printed"}, m.strings(m.system(m.owner), `SELECT layout ->> 'name' FROM cleave.captured WHERE layout -> 'carried' = 'true' ORDER BY 1`))
 }
 
 func TestAValueThatWouldChangeStopsTheRelay(t *testing.T) {

@@ -90,9 +90,15 @@ BEGIN
         SELECT oid FROM under WHERE base = 0);
 END $$;
 
--- Says whether an expression gives a row the same value whatever its writer's settings. A cast by way of text need not, though it counts as immutable.
+-- Says whether an expression gives a row the same value whatever its writer's settings. A cast by way of text need not, though it counts as immutable,
+-- unless no setting has a say in the text of any of the expression's types.
 CREATE FUNCTION cleave.computes_alike(trees text) RETURNS boolean LANGUAGE plpgsql STABLE SET search_path = pg_catalog, pg_temp AS $$
 BEGIN
+    IF NOT EXISTS (SELECT FROM regexp_matches(trees, ':\w*type(?:id)? (\d\d+)', 'gi') used
+        WHERE used[1]::oid <> ALL ('{bool,int2,int4,int8,numeric,text,varchar,bpchar,uuid,json,jsonb,regconfig,tsvector}'::regtype[]::oid[]))
+    THEN
+        trees := replace(trees, '{COERCEVIAIO ', '{RELABELTYPE ');
+    END IF;
     RETURN NOT cleave.is_code(trees) AND NOT EXISTS (
         SELECT FROM regexp_matches(trees, ':(?:op)?funcid (\d+)', 'g') call JOIN pg_proc p ON p.oid = call[1]::oid
         WHERE p.oid >= 10000 OR prorettype = 'cstring'::regtype OR proname = 'quote_ident');
