@@ -45,7 +45,7 @@ The checkout's triggers then run once each, and its function twice. `guessed_cou
 | **A condition on a signed setting, and an internal stand-in with the opposite one** | Chosen. `pg_get_triggerdef` gets a body that leaves the condition out. Only `tgqual` itself shows it. |
 
 The router decides for each statement, so no step of a move has to. One that decides wrongly fires the trigger itself, which meets the guards and applies nothing.
-It hands over from the start of a move, since a flip could come between its decision and the statement. All of a table's `AFTER` triggers go together, which keeps their order.
+It hands over [once a flip has parted the tables](#closing-the-kind). All of a table's `AFTER` triggers go together, which keeps their order.
 
 ## Batching the calls
 
@@ -135,6 +135,33 @@ It has found one difference. PL/pgSQL stops a write with `RETURNING INTO` at its
 PostgreSQL gives that too if the failing row is stored first, as a trial of both orders showed. A move does not keep that order, so the generator no longer lets such a write fail. A fixed case has one in which every row fails.
 Where the order is given, as in a list of values, it was [a bug](#the-first-error).
 
+## Closing the kind
+
+An outside test found some thirty bugs here, seven of which stored other rows than PostgreSQL. Each came of a list of what is wrong, or of a handler that was given an error of the translation.
+
+| Rule | How | What lost |
+| --- | --- | --- |
+| Only listed types pass. | The catalog marks every type that `cleave.printable` does not vouch for, and whatever holds one. A trigger's column that it never names may have any. | A string type of cleave's own, which no cast could reach, would serve a type with a cast from `varchar`. It would be a base type in every store, for a rare schema. |
+| Events are numbered. | Each has the count of calls so far, and a landmark shows where a run's news begin. | A counter for every event costs two more plans for each. Silencing old `RAISE` statements would skip their arguments' errors. |
+| No handler gets an error of the translation. | Inputs and new answers are read ahead of the function's code, and variables by `cleave.readable_type`. A call that fails to parse after its trial has passed is refused. | Looking for the cause after a failure costs nothing until then, but the store has failed by then unless it has a savepoint. |
+| One store runs the code while it can. | The router decides again before each try is routed. A flip after that repeats the try anyway. | Entering every group first would have a flip wait for long reads, and then fail them. Only a write that cannot be repeated does that. |
+| One verdict. | `check` calls `Invoked`, `copyOf`, `resultsOf`, `unfit` and `Unsuited`, with a store's descriptions in place of answers. | Rules of its own are what had drifted. |
+
+Serving a role that lacks `USAGE` would need a copy that is a function, since a `DO` block must name each variable's type. So that is refused, and `check` names the role.
+`straight.go` stays, because batching needs it. It is taken only after the copy has run for the same role, and with no savepoint.
+
+**Wrong guesses.**
+
+- That a move could change nothing for all code. It also puts routers in charge of the keys across its border, and they check those only when the client's statement ends.
+  So code that has a handler, writes such a key's parent or changes its child is still translated from the start of the move.
+- That a call with a parameter means what it did with a variable. `XMLFOREST(v)` takes its element's name from it. The corpus found that, and the rule on parse errors came of it.
+- That `check` rehearsed a join under a cut. It gave none, and so passed a `STABLE` function in one.
+
+**What `check` still cannot foresee** is what only a run shows: a value that a domain's check no longer passes, "now" in a text that may become a time, the limits on results and notices,
+`SET CONSTRAINTS`, and the types of a call that uses a record which no query has filled. Each gets `0A000` or `54000`, and applies nothing.
+
+**The tests.** `corpus.sql` has ordinary code with its verdicts, on which `check`, the routers and PostgreSQL must agree. `TestGeneratedSessions` draws 51 types, rights, settings, drivers' forms and migrations.
+
 ## EverShop
 
 Version 2.2.1 from npm ran unchanged, with one client of its API, which allows 120 requests a minute. Orders and inventory went through moves, flips, a reversal and the finishes, and then coupons, carts and customers through flips.
@@ -156,5 +183,5 @@ It needed no `BEFORE` or constraint trigger. But `check` blocked the flips, sinc
 3. **Dynamic SQL.** `EXECUTE` is a call whose text is an argument. What is missing is a verdict for `check`.
 4. `CALL`, a body in `BEGIN ATOMIC`, and a call inside a larger statement. `check` finds the last only in a view or in recorded traffic, and so it does a `BEFORE` trigger under `COPY`, `MERGE` or an upsert.
 5. **A transaction that has run DDL.** Its new triggers have no stand-ins until it commits.
-6. A router makes stand-ins when it first needs them. That waits up to 2 s behind `CREATE INDEX CONCURRENTLY`, and then gives `40001`. The mover could make them earlier.
+6. A router makes stand-ins when it first needs them. That waits up to 2 s behind `CREATE INDEX CONCURRENTLY` or the transaction's own `LOCK`, and then gives `40001` once. The mover could make them earlier.
 7. Keeping a copy as a function, so that its plans are cached.

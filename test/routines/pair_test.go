@@ -3,6 +3,7 @@ package routines_test
 
 import (
 	"context"
+	"encoding/json"
 	"errors"
 	"fmt"
 	"os"
@@ -13,6 +14,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"cleave/internal/move/check"
 	"cleave/internal/testkit/clustertest"
 	"cleave/internal/testkit/pgtest"
 )
@@ -39,7 +41,11 @@ func dial(t *testing.T, dsn string) (*client, error) {
 		return nil, err
 	}
 	c := &client{t: t}
-	config.OnNotice = func(_ *pgconn.PgConn, n *pgconn.Notice) { c.notices = append(c.notices, n.Severity+" "+n.Message) }
+	config.OnNotice = func(_ *pgconn.PgConn, n *pgconn.Notice) {
+		if n.Severity != "DEBUG" && n.Severity != "LOG" && n.Code != "42622" { // which are about the server, or about a statement's text
+			c.notices = append(c.notices, n.Severity+" "+n.Message)
+		}
+	}
 	if c.conn, err = pgconn.ConnectConfig(t.Context(), config); err != nil {
 		return nil, err
 	}
@@ -51,7 +57,7 @@ func dial(t *testing.T, dsn string) (*client, error) {
 const lost = "lost"
 
 // run returns a statement's answer, a line for each part.
-func (c *client) run(sql string) (answer []string) {
+func (c *client) run(sql string) []string {
 	c.notices = nil
 	var results []*pgconn.Result
 	var err error
@@ -63,6 +69,10 @@ func (c *client) run(sql string) (answer []string) {
 	} else {
 		results, err = c.conn.Exec(c.t.Context(), sql).ReadAll()
 	}
+	return c.answer(sql, results, err)
+}
+
+func (c *client) answer(sql string, results []*pgconn.Result, err error) (answer []string) {
 	if e, ok := errors.AsType[*pgconn.PgError](err); ok {
 		if e.Code == "0A000" {
 			c.t.Log(sql, e.Message, e.Detail)
@@ -90,11 +100,12 @@ type pair struct {
 	t             *testing.T
 	cluster       *clustertest.Cluster
 	routed, plain *client
+	plainDSN      string
 }
 
 func newPair(t *testing.T) *pair { return newPairOf(t, clustertest.Options{}) }
 
-func newPairOf(t *testing.T, o clustertest.Options) *pair {
+func newEmptyPair(t *testing.T, o clustertest.Options) *pair {
 	t.Parallel()
 	o.Stores = []string{"shared", "east", "west"}
 	p := &pair{t: t, cluster: clustertest.Start(t, o)}
@@ -104,7 +115,14 @@ func newPairOf(t *testing.T, o clustertest.Options) *pair {
 		_, err := admin.Exec(t.Context(), sql)
 		require.NoError(t, err)
 	}
-	p.routed, p.plain = connect(t, p.cluster.DSN(0)), connect(t, "postgres://app:app@"+server.Addr+"/app?sslmode=disable")
+	p.plainDSN = "postgres://app:app@" + server.Addr + "/app?sslmode=disable"
+	p.routed, p.plain = connect(t, p.cluster.DSN(0)), connect(t, p.plainDSN)
+	return p
+}
+
+// newPairOf has the tables and the code of testdata.
+func newPairOf(t *testing.T, o clustertest.Options) *pair {
+	p := newEmptyPair(t, o)
 	p.must(read(t, "schema.sql") + read(t, "kinds.sql") + read(t, "sale.sql"))
 	p.cluster.Run("group", "create", "east", "--owner", "east", "--tables", "orders,lines,wishes,parcels,boxes,baskets,items,turns,visits,quotes")
 	p.cluster.Run("group", "create", "west", "--owner", "west", "--tables", "stock,holds,shelves,picks,turn")
@@ -145,3 +163,30 @@ func (p *pair) sameRows() {
 	}
 	p.must(`DELETE FROM wishes; DELETE FROM holds; DELETE FROM lines; DELETE FROM orders; DELETE FROM log; UPDATE stock SET free = 10`)
 }
+
+// newSplitPair has tables named a_* in store east, also those that are made later, and a table log in the first.
+func newSplitPair(t *testing.T, schema string) *pair {
+	p := newEmptyPair(t, clustertest.Options{})
+	p.must(`CREATE TABLE a_first (id int PRIMARY KEY); CREATE TABLE log (n serial PRIMARY KEY, entry text);` + schema)
+	p.cluster.Run("group", "create", "east", "--owner", "east", "--tables", "a_*")
+	p.cluster.Run("move", "east", "--to", "east")
+	p.cluster.Run("flip", "east")
+	p.cluster.Run("finish", "east", "--yes") // or a new table would have to be one that a copy can follow
+	return p
+}
+
+// blocked returns the subjects of the triggers and functions for which `cleave check` would block that group's move.
+func (p *pair) blocked() (subjects string) {
+	out, _ := p.cluster.Try("check", "east", "--to", "east", "--all", "--json")
+	var report check.Report
+	require.NoError(p.t, json.NewDecoder(strings.NewReader(out[max(strings.Index(out, "{"), 0):])).Decode(&report), out)
+	for _, f := range report.Findings {
+		if f.Verdict == check.BlocksMove {
+			p.t.Log(f.Subject, f.Detail)
+			subjects += " " + f.Subject
+		}
+	}
+	return subjects
+}
+
+func isRefusal(answer []string) bool { return strings.HasPrefix(answer[len(answer)-1], "ERROR 0A000") }

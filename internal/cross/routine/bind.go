@@ -21,7 +21,11 @@ func (w *writer) bind(c *call, tree *pg.Node) {
 		return pg.MakeParamRefNode(int32(slices.Index(c.variables, v)+1), 0) //nolint:gosec // it is small
 	}
 	taken := w.namesIn(tree)
-	for _, target := range slices.Concat(analyze.Results(tree), innerResults(tree)) {
+	named := slices.Concat(analyze.Results(tree), innerResults(tree))
+	for _, xml := range analyze.Find[*pg.XmlExpr](tree) {
+		named = append(named, xml.NamedArgs...)
+	}
+	for _, target := range named {
 		if t := target.GetResTarget(); t.Name == "" {
 			t.Name = resultName(t.Val)
 		}

@@ -150,6 +150,7 @@ func (w *writer) study(sql string) (*call, *pg.Node, *analyze.Plan) {
 		return nil, nil, nil
 	}
 	if s := plan.State; plan.Only(0) && len(tablesOf(plan))+len(plan.Stored) == 0 && !s.Any() && !s.Volatile && !s.Calls && !s.AsksSetting && !s.AsksServer && s.Inspects == "" {
+		w.conflicts = w.conflicts || w.mayConflict(tree)
 		return nil, nil, nil
 	}
 	return c, tree, plan

@@ -49,8 +49,9 @@ func (w *writer) mayCollate(tree *pg.Node) (may bool) {
 
 // collationOf returns an expression that says whether some arguments have another collation than the default one. It evaluates none.
 func collationOf(arguments []*pg.Node) *pg.Node {
-	asked, _ := analyze.ParseExpression(`pg_catalog.pg_collation_for(CASE WHEN false THEN pg_catalog.concat('') END) IS DISTINCT FROM '"default"'`)
-	concat := analyze.Find[*pg.FuncCall](asked)[1]
+	asked, _ := analyze.ParseExpression(`pg_catalog.texteq(pg_catalog.pg_collation_for(CASE WHEN false THEN pg_catalog.concat(NULL::pg_catalog.text) END),
+		pg_catalog.pg_collation_for(NULL::pg_catalog.text)) IS NOT TRUE`)
+	concat := analyze.Find[*pg.CaseWhen](asked)[0].Result.GetFuncCall()
 	for _, target := range arguments {
 		concat.Args = append(concat.Args, proto.CloneOf(target.GetResTarget().Val))
 	}

@@ -32,7 +32,7 @@ type Copy struct {
 	path     []string
 
 	described atomic.Pointer[form] // once a store has
-	ranAs     sync.Map             // the roles for which it has run to its end, if it is straight
+	provenFor sync.Map             // the roles that have named a function's types, or run a straight trigger's copy to its end
 
 	inputs, outputs []column // its arguments, or a trigger's variables; its result, or its OUT parameters
 	calls           []*call
@@ -43,6 +43,7 @@ type Copy struct {
 	fields          []string // those of a trigger's rows that it names
 	wholeRows       bool     // it may look at the others too
 	collates        bool     // a variable's collation may matter to it
+	conflicts       bool     // see mayConflict
 	assignsTimes    bool     // it may make a time of a text, which a store would read by its own clock
 }
 

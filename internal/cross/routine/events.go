@@ -177,5 +177,5 @@ func (r *run) errStrayed() error { return r.refusal("it has taken another way wh
 
 // refusal returns an error of the translation's own, which no handler is given.
 func (c *Copy) refusal(format string, args ...any) error {
-	return unsupported.StoredCode.Errorf("function %s uses several stores, and a router cannot run it: %s", c.function.Name, fmt.Sprintf(format, args...))
+	return unsupported.StoredCode.Errorf("function %s cannot use several stores: %s", c.function.Name, fmt.Sprintf(format, args...))
 }

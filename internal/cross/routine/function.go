@@ -208,10 +208,12 @@ func (in *Invocation) evaluate(s Session, q wire.Query) ([][]byte, error) {
 			named = append(named, "NULL::"+c.sqlType+"[]")
 		}
 	}
-	if named != nil {
+	role, _ := s.Standing()
+	if _, proven := in.copied.provenFor.Load(role); named != nil && (!proven || s.InReachOfHandler()) {
 		if _, err := s.Call(wire.Query{SQL: "SELECT " + strings.Join(named, ", ")}); err != nil {
 			return nil, in.copied.blame(err)
 		}
+		in.copied.provenFor.Store(role, nil)
 	}
 	a, err := s.Call(q)
 	switch count := len(in.copied.inputs); {

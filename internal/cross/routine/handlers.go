@@ -12,6 +12,10 @@ import (
 
 // A block with an EXCEPTION clause is a savepoint in every store. The copy raises a call's error again, so PostgreSQL chooses the handler.
 
+func (c *Copy) hasHandlers() bool {
+	return slices.ContainsFunc(c.blocks, func(b *block) bool { return b.protected })
+}
+
 // ofNoRow are the classes of errors that no row of a query causes.
 var ofNoRow = []string{"08", "0A", "25", "3F", "40", "42", "53", "54", "55", "57", "58", "CL", "XX"}
 

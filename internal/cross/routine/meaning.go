@@ -1,14 +1,18 @@
 package routine
 
 import (
+	"errors"
 	"fmt"
+	"slices"
 	"strconv"
 	"strings"
 
+	"github.com/jackc/pgx/v5/pgconn"
 	"github.com/jackc/pgx/v5/pgproto3"
 	pg "github.com/pganalyze/pg_query_go/v6"
 	"google.golang.org/protobuf/proto"
 
+	"cleave/internal/pg/sqlstate"
 	"cleave/internal/sql/analyze"
 	"cleave/internal/sql/catalog"
 )
@@ -36,10 +40,31 @@ func (w *writer) trial(tree *pg.Node) string {
 		tree = after(tree, pg.MakeResTargetNodeWithVal(nothing, 0))
 	}
 	code := "BEGIN " + w.print(tree) + "; EXCEPTION WHEN undefined_column THEN NULL; "
+	resolves := resolvesConflicts
 	if w.function.Language == "sql" { // where a column goes ahead of a parameter
-		code += "WHEN ambiguous_column THEN " + event(refuseEvent, 0, "SQLERRM") + " RETURN; "
+		resolves = "true"
 	}
+	code += "WHEN ambiguous_column THEN IF " + resolves + " THEN " + event(refuseEvent, 0, "SQLERRM") + " RETURN; END IF; " + event(trialEvent, 0) + " RAISE; "
 	return code + "WHEN OTHERS THEN " + event(trialEvent, 0) + " RAISE; END;"
+}
+
+// resolvesConflicts says that PostgreSQL would choose between a variable and a column of one name. A copy never does.
+const resolvesConflicts = "pg_catalog.current_setting('plpgsql.variable_conflict') <> 'error'"
+
+// mayConflict says whether a statement that stays in the copy, and so has no trial, has both columns and variables.
+func (w *writer) mayConflict(tree *pg.Node) bool {
+	hasColumns := slices.ContainsFunc(analyze.Find[*pg.SelectStmt](tree), func(query *pg.SelectStmt) bool { return query.FromClause != nil })
+	return hasColumns && slices.ContainsFunc(analyze.Find[*pg.ColumnRef](tree), func(ref *pg.ColumnRef) bool {
+		_, known := w.scope[ref.Fields[0].GetString_().GetSval()]
+		return known
+	})
+}
+
+// isMisread says whether a call has failed as it was parsed, although its trial has passed. Only its parameters can have caused that.
+// A trial passes over a missing column, and does not get as far as the rights to tables.
+func isMisread(err error) bool {
+	e, ok := errors.AsType[*pgconn.PgError](err)
+	return ok && e.Position != 0 && e.Where == "" && strings.HasPrefix(e.Code, "42") && !slices.Contains([]string{"42703", sqlstate.InsufficientPrivilege}, e.Code)
 }
 
 // endWith adds an expression to the part of a MERGE's clause that is read last.

@@ -40,7 +40,7 @@ type variable struct {
 	record bool   // of no named type
 	loop   **call // that has filled it, while nothing else has
 	fired  bool   // it is a trigger's row
-	sample string // an expression of its type, if that is known. A record has a name of its own here; see Survey.sampleOf.
+	sample string // an expression of its type, if that is known. A record has a name of its own here; see typing.typeOf.
 }
 
 func (w *writer) fail(format string, args ...any) {

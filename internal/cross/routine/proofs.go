@@ -16,6 +16,9 @@ import (
 
 // proveInputs leaves out the copy's variables, whose declarations come ahead of its first landmark.
 func (r *run) proveInputs() error {
+	if r.conflicts {
+		r.proofs = append(r.proofs, "IF "+resolvesConflicts+" THEN RAISE 'it needs plpgsql.variable_conflict = error'; END IF;")
+	}
 	for i, input := range r.inputs {
 		values := r.values[i : i+1]
 		if table := r.trigger.Table; table != nil && input.sqlType == table.Qualified && !r.wholeRows {
@@ -30,7 +33,7 @@ func (r *run) proveInputs() error {
 			return err
 		}
 	}
-	if r.trigger.Table == nil || !r.trigger.Transitions {
+	if r.trigger.Table == nil || !r.trigger.Transitions || !r.hasHandlers() && !r.session.InReachOfHandler() {
 		return nil
 	}
 	rows := r.trigger.Table.Qualified + "[]"

@@ -192,7 +192,7 @@ func (c *Copy) blame(err error) error {
 // warns says whether a copy must tell of its error before it raises that. The error fails its store, which the calls that have waited
 // may still need, or the events ahead of it: a handler's for their savepoints, and a set's for its columns.
 func (r *run) warns() bool {
-	return !r.warned && (r.session.Waits() || r.function.ReturnsSet || slices.ContainsFunc(r.blocks, func(b *block) bool { return b.protected }))
+	return !r.warned && (r.session.Waits() || r.function.ReturnsSet || r.hasHandlers())
 }
 
 // own returns the function's error for its copy's. That may be a call's, which the copy has raised with all its fields.
@@ -220,7 +220,9 @@ func (r *run) answer(c *call, arguments [][]byte) (guessed bool, _ error) {
 	if err == nil && c.use == takeValue && a.Count > 1 {
 		err = sqlstate.Errorf("21000", "query returned more than one row")
 	}
-	if err != nil {
+	if isMisread(err) {
+		return false, r.blame(err)
+	} else if err != nil {
 		return false, r.catch(c, err, failed)
 	}
 	c.tried.Store(true)

@@ -40,7 +40,8 @@ var errorFields = []string{"ERRCODE", "MESSAGE", "DETAIL", "HINT", "COLUMN", "CO
 const (
 	giveSQL = `SELECT pg_catalog.set_config('cleave.values', $1, true), pg_catalog.set_config('cleave.counts', $2, true)`
 
-	script = `DO %[1]s DECLARE
+	script = `DO %[1]s #variable_conflict error
+DECLARE
 cleave_values pg_catalog.varchar[] := pg_catalog.current_setting('cleave.values');
 cleave_counts pg_catalog.int8[] := pg_catalog.current_setting('cleave.counts');
 cleave_ready pg_catalog.bool := pg_catalog.set_config('cleave.values', '', true) = '' AND cleave.require_exact_text();

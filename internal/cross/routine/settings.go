@@ -47,6 +47,21 @@ func (c *Copy) screenSettings(cache *analyze.Cache) error {
 	return nil
 }
 
+// Settings are those of a session that Unsuited minds.
+var Settings = []string{"client_encoding", "datestyle", "extra_float_digits", "array_nulls", "plpgsql.extra_errors"}
+
+var unsuited = regexp.MustCompile(`(?i)^(datestyle=.*(sql|postgres|german).*|extra_float_digits=(0|-\d+)|array_nulls=(of+|f\w*|no?|0)|plpgsql.extra_errors=.*(all|too_many_rows).*)$`)
+
+var utf8 = regexp.MustCompile(`(?i)^(utf\W?8|unicode)$`)
+
+// Unsuited says why a router runs no code under one of those, if so. A store has the last word, in cleave.require_exact_text.
+func Unsuited(name, value string) error {
+	if unsuited.MatchString(name+"="+value) || name == "client_encoding" && !utf8.MatchString(value) {
+		return fmt.Errorf("%s is %s", name, value)
+	}
+	return nil
+}
+
 // MayTake is the privilege on a role that SET ROLE needs, as SQL.
 const MayTake = `CASE WHEN current_setting('server_version_num')::int < 160000 THEN 'MEMBER' ELSE 'SET' END`
 

@@ -15,6 +15,9 @@ type Ties struct {
 	Before   [][]*catalog.Relation // of those for each row that come ahead of it
 }
 
+// Any says whether there are some.
+func (t *Ties) Any() bool { return len(t.Function)+len(t.Triggers)+len(t.Before) > 0 }
+
 // memo is kept with a plan.
 type memo struct {
 	Ties
@@ -28,6 +31,14 @@ type memo struct {
 
 func handedMemo(st analyze.Statement) *memo {
 	return st.RoutineMemo.Load().(*memo) //nolint:forcetypeassert // Handed has stored it
+}
+
+// MindsKeys says whether a statement's code could tell that a router checks its keys between stores only at the end, and a store after each of the
+// code's own statements. A move makes such keys, so this code is run a statement at a time although its tables are still in one store.
+func MindsKeys(p *analyze.Plan) bool {
+	return p.Notes && (p.Catches || slices.ContainsFunc(p.Keys, func(key *catalog.ForeignKey) bool {
+		return key.StandIn && (slices.Contains(p.Writes, key.Parent.Root) || changes(p, key.Child.Root, key.ChildColumns))
+	}))
 }
 
 // MayBeTied is false for most statements.
@@ -71,81 +82,6 @@ func memoOf(c *analyze.Cache, st analyze.Statement) *memo {
 func severalGroups(tables []*catalog.Relation) []*catalog.Relation {
 	if slices.ContainsFunc(tables, func(table *catalog.Relation) bool { return table.Group != tables[0].Group }) {
 		return tables
-	}
-	return nil
-}
-
-// A Survey finds why routers would refuse stored code, once its tables are where Apart says.
-type Survey struct {
-	Cache   *analyze.Cache
-	Apart   func([]*catalog.Relation) bool
-	Refusal func(*analyze.Cache, analyze.Statement) error // of a statement whose tables are apart, and that leaves no code to a router
-
-	Strangers map[string]string // by a role, one that can log in and cannot take it
-
-	seen map[*Copy]bool
-}
-
-// Statement says whether a router would run some of a statement's code. If so, it returns what that or the rest would be refused for.
-func (s *Survey) Statement(st analyze.Statement) (spans bool, _ error) {
-	if !MayBeTied(st.Plan) {
-		return false, nil
-	}
-	ties := TiesOf(s.Cache, st)
-	if ties.Function != nil && s.Apart(ties.Function) {
-		in, err := Invoked(s.Cache, st, nil)
-		if err != nil {
-			return true, err
-		}
-		return true, s.calls(in.copied)
-	}
-	before := slices.ContainsFunc(ties.Before, s.Apart)
-	if !before && !slices.ContainsFunc(ties.Triggers, s.Apart) {
-		return false, nil
-	}
-	st, err := Begun(s.Cache, st, before)
-	if err == nil && s.Apart(tablesOf(st.Plan)) {
-		err = s.Refusal(Planner(s.Cache, before), st)
-	}
-	for i := 0; err == nil && i < len(st.Handed); i++ {
-		copied, _ := copyOf(s.Cache, st.Handed[i].Function, st.Handed[i], pathIn(st.Handed[i].Function, st.Path)) // Handed has
-		err = s.calls(copied)
-	}
-	return true, err
-}
-
-// Function returns what a statement that only calls a function would be refused for.
-func (s *Survey) Function(f *catalog.Function, path []string) error {
-	copied, err := copyOf(s.Cache, f, analyze.Trigger{}, pathIn(f, path))
-	if err != nil {
-		return err
-	}
-	return s.calls(copied)
-}
-
-func (s *Survey) calls(c *Copy) error {
-	if s.seen[c] {
-		return nil
-	}
-	if s.seen == nil {
-		s.seen = map[*Copy]bool{}
-	}
-	s.seen[c] = true
-	if login := s.Strangers[c.function.Definer]; login != "" {
-		return Stranger(c.function, login)
-	}
-	for _, call := range c.calls {
-		found, err := s.Cache.Get(call.sql, c.path)
-		if err != nil {
-			return err
-		}
-		spans, err := s.Statement(found[0])
-		if !spans && s.Apart(tablesOf(found[0].Plan)) {
-			err = s.Refusal(s.Cache, found[0])
-		}
-		if err != nil {
-			return err
-		}
 	}
 	return nil
 }

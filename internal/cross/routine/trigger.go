@@ -276,12 +276,12 @@ func (r *run) fire(n Event) ([][]byte, error) {
 		r.values = append(r.values, given[input.name])
 	}
 	role, _ := r.session.Standing()
-	if _, ran := r.ranAs.Load(role); ran && r.session.Takes(shortcut.StraightTriggers) && !r.session.InReachOfHandler() {
+	if _, ran := r.provenFor.Load(role); ran && r.session.Takes(shortcut.StraightTriggers) && !r.session.InReachOfHandler() {
 		return nil, r.runStraight()
 	}
 	outputs, err := r.finish()
 	if err == nil && r.straight {
-		r.ranAs.Store(role, nil)
+		r.provenFor.Store(role, nil)
 	}
 	return outputs, err
 }

@@ -33,11 +33,11 @@ func (m *move) checkBonds() {
 			Action: fmt.Sprintf("Put these in one group, or %s.", b.remedy),
 		}
 		if b.obstacle != nil {
-			if err := b.obstacle(m.survey()); err != nil {
+			if err := b.obstacle(m.survey); err != nil {
 				f.Detail += fmt.Sprintf(" A router cannot run it across stores: %v.", err)
 			} else {
 				f.Verdict, f.Action = Costs, ""
-				f.Detail = fmt.Sprintf("It uses %s, so routers run it a statement at a time. Each takes up to two round trips.", m.where(b.tables))
+				f.Detail = fmt.Sprintf("It uses %s, so routers run it a statement at a time. Each takes up to two round trips, and a call may need the results of 2,000.", m.where(b.tables))
 			}
 		}
 		m.add(f)

@@ -13,6 +13,7 @@ import (
 	"strings"
 
 	"cleave/internal/base/sleep"
+	"cleave/internal/cross/routine"
 	"cleave/internal/pg/sqlstate"
 	"cleave/internal/sql/analyze"
 	"cleave/internal/sql/catalog"
@@ -30,6 +31,8 @@ type move struct {
 	source, target *store.Store
 	owners         map[int]*store.Store // by group
 	report         *Report
+	survey         *routine.Survey
+	failure        error // of a query that the survey has needed
 }
 
 // Run checks a move of a group, from the catalogs, the stores' settings and the traffic. It begins again after a failover.
@@ -56,6 +59,7 @@ func runOnce(ctx context.Context, stores *store.Set, groupName, target string) (
 	if err != nil {
 		return nil, err
 	}
+	defer m.beginSurvey(ctx)()
 	m.checkBonds()
 	m.checkUnread()
 	m.checkNumbers()
@@ -64,7 +68,7 @@ func runOnce(ctx context.Context, stores *store.Set, groupName, target string) (
 		m.awaitStores, m.checkFunctions, m.checkForeignKeys, m.checkTables, m.checkMaterializedViews, m.checkHidden, m.checkDispatchedLocks, m.checkEventTriggers, m.checkStores, m.checkFeeds, m.checkTraffic, m.checkHot,
 		m.checkDirectClients, m.estimate,
 	} {
-		if err := step(ctx); err != nil {
+		if err := cmp.Or(step(ctx), m.failure); err != nil {
 			return nil, fmt.Errorf("check group %s: %w", groupName, err)
 		}
 	}
@@ -137,10 +141,9 @@ func loadCatalog(ctx context.Context, stores *store.Set) (*catalog.Catalog, erro
 // schema is a catalog of check's own, in which the keys that would join two stores have stand-ins already.
 type schema struct {
 	*catalog.Catalog
-	analyzer  *analyze.Cache
-	path      []string          // for functions that set none: the database's, and then every other schema
-	strangers map[string]string // see routine.Survey
-	byName    map[string]*catalog.Relation
+	analyzer *analyze.Cache
+	path     []string // for functions that set none: the database's, and then every other schema
+	byName   map[string]*catalog.Relation
 }
 
 func newSchema(ctx context.Context, stores *store.Set, c *catalog.Catalog, separated func(*catalog.ForeignKey) bool) (*schema, error) {
@@ -150,9 +153,6 @@ func newSchema(ctx context.Context, stores *store.Set, c *catalog.Catalog, separ
 	}
 	s := &schema{Catalog: c, byName: map[string]*catalog.Relation{}}
 	if err := db.QueryRow(ctx, `SELECT array_remove(current_schemas(false), 'cleave')::text[]`).Scan(&s.path); err != nil {
-		return nil, err
-	}
-	if err := db.QueryRow(ctx, strangersSQL).Scan(&s.strangers); err != nil {
 		return nil, err
 	}
 	for _, r := range c.Relations {

@@ -23,11 +23,12 @@ func Crossings(ctx context.Context, stores *store.Set, groupName string) ([]Cros
 	if err != nil {
 		return nil, err
 	}
+	defer m.beginSurvey(ctx)()
 	m.checkBonds()
 	m.checkUnread()
 	m.checkViews()
 	for _, step := range []func(context.Context) error{m.checkFunctions, m.checkForeignKeys, m.checkMaterializedViews, m.checkTraffic} {
-		if err := step(ctx); err != nil {
+		if err := cmp.Or(step(ctx), m.failure); err != nil {
 			return nil, fmt.Errorf("list the crossings of group %s: %w", groupName, err)
 		}
 	}

@@ -31,12 +31,12 @@ const (
 	habitual = 5
 	// pageSize stands for a LIMIT.
 	pageSize = 100
+	mebibyte = 1 << 20
 )
 
 // judgeFetch completes the finding for a statement that would span stores, by what it would fetch.
 func (m *move) judgeFetch(ctx context.Context, ask *planners, f *Finding, seen traffic.Seen, s analyze.Statement) {
-	isLarge := func(r *catalog.Relation) bool { return ask.size(ctx, m.storeNow(r).Index, r) >= largeTable*smallestRow }
-	if !slices.ContainsFunc(m.named(seen.Reads), isLarge) {
+	if !slices.ContainsFunc(m.named(seen.Reads), m.isLarge(ctx, ask)) {
 		f.Detail += " The router fetches the rows that it needs from the other stores. Its tables are small."
 		return
 	}
@@ -75,7 +75,6 @@ func (m *move) judgeFetch(ctx context.Context, ask *planners, f *Finding, seen t
 	f.Rows = rows
 	slices.Sort(whole)
 	all := strings.Join(slices.Compact(whole), ", ")
-	const mebibyte = 1 << 20
 	switch {
 	case bytes > join.DefaultLimit || inTransaction > join.DefaultLimit && seen.Count >= habitual:
 		f.Verdict = BlocksFlip
@@ -91,6 +90,26 @@ func (m *move) judgeFetch(ctx context.Context, ask *planners, f *Finding, seen t
 	if f.Verdict == BlocksFlip {
 		f.Action = "Narrow it with a filter or a key, or put its tables in one group."
 	}
+}
+
+// overflow says whether a statement of stored code would fetch more than a router takes.
+func (m *move) overflow(ctx context.Context, ask *planners, s analyze.Statement) string {
+	if time.Since(ask.began) > estimating || !slices.ContainsFunc(s.Reads, m.isLarge(ctx, ask)) {
+		return ""
+	}
+	forecast, _ := m.foresee(ctx, ask, s, false) // with no estimate it has no fetches
+	var bytes float64
+	for _, fetch := range forecast.Fetches {
+		bytes += fetch.Bytes
+	}
+	if bytes <= join.DefaultLimit {
+		return ""
+	}
+	return fmt.Sprintf("one of its statements would fetch about %.0f MiB, and fail past %d MiB", bytes/mebibyte, join.DefaultLimit/mebibyte)
+}
+
+func (m *move) isLarge(ctx context.Context, ask *planners) func(*catalog.Relation) bool {
+	return func(r *catalog.Relation) bool { return ask.size(ctx, m.storeNow(r).Index, r) >= largeTable*smallestRow }
 }
 
 func (m *move) storeNow(r *catalog.Relation) *store.Store {
@@ -113,13 +132,17 @@ func (m *move) foresee(ctx context.Context, ask *planners, s analyze.Statement, 
 }
 
 // lateRefusal returns why the router would not run a statement, if that shows only in its views or as its fetches are planned.
-func (m *move) lateRefusal(ctx context.Context, ask *planners, s analyze.Statement) string {
+// Inside says that it is never a whole transaction.
+func (m *move) lateRefusal(ctx context.Context, ask *planners, s analyze.Statement, inside bool) string {
 	if s.Kind == analyze.Truncate {
 		return m.truncateRefusal(ctx, s.Writes)
 	}
 	request, err := m.request(ask, s, false)
 	if err != nil || s.Kind == analyze.Lock || time.Since(ask.began) > estimating {
 		return ""
+	}
+	if inside {
+		request.Cut = func(context.Context, func(context.Context) error) error { return nil } // which a rehearsal never takes
 	}
 	if e, ok := errors.AsType[*pgconn.PgError](join.Rehearse(ctx, request)); ok && e.Code == sqlstate.Unsupported && e.Routine == "" { // which is cleave's own
 		return e.Message + ", at least inside a transaction at READ COMMITTED"

@@ -146,16 +146,28 @@ func (p *planners) vet(ctx context.Context, at int, query string) error {
 }
 
 // ParamTypes only parses, and the statement has no string whose type could run code to read it.
-func (p *planners) ParamTypes(ctx context.Context, _ int, q wire.Query) (oids []uint32, _ error) {
-	err := p.undone(ctx, p.stores.First().Index, func(conn *pgconn.PgConn) error {
+func (p *planners) ParamTypes(ctx context.Context, _ int, q wire.Query) ([]uint32, error) {
+	described, err := p.describe(ctx, q.SQL)
+	if err != nil {
+		return nil, err
+	}
+	return described.ParamOIDs, nil
+}
+
+func (p *planners) describe(ctx context.Context, sql string) (described *pgconn.StatementDescription, _ error) {
+	err := p.underPath(ctx, func(conn *pgconn.PgConn) (err error) {
+		described, err = conn.Prepare(ctx, "", sql, nil)
+		return err
+	})
+	return described, err
+}
+
+// underPath is undone for the first store, with the application's search_path.
+func (p *planners) underPath(ctx context.Context, work func(*pgconn.PgConn) error) error {
+	return p.undone(ctx, p.stores.First().Index, func(conn *pgconn.PgConn) error {
 		if err := conn.ExecParams(ctx, `SELECT set_config('search_path', $1, true)`, [][]byte{p.searchPath()}, nil, nil, nil).Read().Err; err != nil {
 			return err
 		}
-		described, err := conn.Prepare(ctx, "", q.SQL, nil)
-		if err == nil {
-			oids = described.ParamOIDs
-		}
-		return err
+		return work(conn)
 	})
-	return oids, err
 }

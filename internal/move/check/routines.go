@@ -1,47 +1,69 @@
 package check
 
 import (
+	"cmp"
+	"context"
 	"errors"
 	"fmt"
 	"slices"
 	"strings"
 
 	"cleave/internal/cross/routine"
+	"cleave/internal/move/traffic"
 	"cleave/internal/sql/analyze"
 	"cleave/internal/sql/catalog"
 )
 
-// survey asks whether routers could run stored code across the stores, after the move.
-func (m *move) survey() *routine.Survey {
-	return &routine.Survey{
-		Cache: m.analyzer, Strangers: m.strangers,
+// beginSurvey makes what asks whether routers could run stored code across the stores, after the move.
+func (m *move) beginSurvey(ctx context.Context) (end func()) {
+	ask := newPlanners(m.stores)
+	m.survey = &routine.Survey{
+		Cache: m.analyzer,
 		Apart: func(tables []*catalog.Relation) bool { return len(m.storesOf(tables)) > 1 },
 		Refusal: func(cache *analyze.Cache, s analyze.Statement) error {
-			if why := m.refusalBy(cache, s); why != "" {
+			why := m.refusalBy(cache, s)
+			if why == "" && cache == m.analyzer {
+				why = cmp.Or(m.lateRefusal(ctx, ask, s, true), m.overflow(ctx, ask, s))
+			}
+			if why != "" {
 				return errors.New(why)
 			}
 			return nil
 		},
+		Store: func(path []string) routine.Surveyor { return surveyor{ctx, ask, path} },
+		Roles: func(needs routine.Needs) error { return m.judgeRoles(ctx, needs) },
+	}
+	return func() { ask.close(ctx) }
+}
+
+// judgeHindered is for a statement whose session or transaction would keep a router from running its code.
+func (m *move) judgeHindered(seen traffic.Seen) Finding {
+	statement, revived := m.revive(seen.Pattern)
+	if !revived || seen.Count < habitual || !m.cuts(tablesOf(statement.Plan)) {
+		return Finding{}
+	}
+	if spans, err := m.survey.Statement(statement); !spans || err != nil { // which is a finding of its own
+		return Finding{}
+	}
+	return Finding{
+		Verdict: BlocksFlip, Kind: "statement", Subject: seen.Shape, headline: analyze.Abridge(seen.Shape, longestHeadline), refused: true,
+		Detail: fmt.Sprintf("Its stored code uses %s. A router cannot run that across stores, because %s.", m.where(tablesOf(statement.Plan)), seen.Hindrance),
+		Action: "Change that, or put its tables in one group.",
 	}
 }
 
 // routersRun says whether they would run every call of a function, a statement at a time.
 func (m *move) routersRun(f *catalog.Function) bool {
-	survey := m.survey()
+	survey := m.survey
 	if f.Result != "trigger" {
 		return survey.Apart(tablesOf(m.analyzer.Routine(f, m.path))) && m.functionObstacle(survey, f) == nil
 	}
 	return !slices.ContainsFunc(m.Relations, func(table *catalog.Relation) bool {
 		return slices.ContainsFunc(table.Triggers, func(t *catalog.Trigger) bool {
-			return t.Function == f && m.triggerObstacle(m.survey(), table, t) != nil
+			return t.Function == f && m.triggerObstacle(m.survey, table, t) != nil
 		})
 	})
 }
-
-// strangersSQL is for routine.Survey. A role with no right to call or fire a function cannot be told from one that has a way to.
-const strangersSQL = `SELECT coalesce(json_object_agg(owner.rolname, login.rolname), '{}') FROM pg_roles owner, pg_roles login
-	WHERE owner.oid IN (SELECT proowner FROM pg_proc WHERE prosecdef) AND login.rolcanlogin AND has_database_privilege(login.oid, current_database(), 'CONNECT')
-		AND NOT pg_has_role(login.oid, owner.oid, ` + routine.MayTake + `)`
 
 // functionObstacle is for a function that is no trigger's.
 func (s *schema) functionObstacle(survey *routine.Survey, f *catalog.Function) error {

@@ -52,6 +52,8 @@ func (m *move) checkTraffic(ctx context.Context) error {
 		switch {
 		case s.Dropped:
 			f = Finding{Verdict: Costs, Kind: "traffic", Subject: "of too many shapes", Detail: "Routers could not record it all, so this report may miss some."}
+		case s.Hindrance != "":
+			f = m.judgeHindered(s)
 		case s.Defines:
 			f = m.judgeDefinition(s)
 		case s.Hidden != nil:
@@ -118,12 +120,12 @@ func (m *move) judgeStatement(ctx context.Context, ask *planners, seen traffic.S
 	f.headline, f.across = analyze.Abridge(p.Shape, longestHeadline), tables
 	var refusal string
 	if revived {
-		if spans, err := m.survey().Statement(statement); spans && err == nil {
+		if spans, err := m.survey.Statement(statement); spans && err == nil {
 			return f
 		} else if spans {
 			refusal = err.Error()
 		} else if refusal = m.refusal(statement); refusal == "" {
-			refusal = m.lateRefusal(ctx, ask, statement)
+			refusal = m.lateRefusal(ctx, ask, statement, false)
 		}
 	} else if isDoBlock(p) {
 		refusal = "a DO block runs in one store"

@@ -51,6 +51,7 @@ type key struct {
 	temporary   bool          // it used a temporary table
 	digest      uint64        // of a transaction, or of a statement's hidden tables
 	taking      Taking
+	hindrance   string
 }
 
 type counter struct {
@@ -120,6 +121,13 @@ func (r *Recorder) Definition(application string, s analyze.Statement) {
 			return Pattern{Shape: shapeOf(s.Plan), Specimen: specimenOf(s), Path: s.Path, Defines: true}
 		})
 	}
+}
+
+// Hindered counts a statement again, if its session or its transaction could have had no stored code run across stores.
+func (r *Recorder) Hindered(application string, s analyze.Statement, why string) {
+	r.count(key{application: application, plan: s.Plan, hindrance: why}, func() Pattern {
+		return Pattern{Shape: shapeOf(s.Plan), Specimen: specimenOf(s), Path: s.Path, Hindrance: why}
+	})
 }
 
 func shapeOf(plan *analyze.Plan) string {

@@ -29,6 +29,7 @@ type Pattern struct {
 	Notifying   []string `json:"notifying,omitempty"` // those of them used by statements that also send NOTIFY
 	Hidden      []string `json:"hidden,omitempty"`    // what only its dynamic SQL has used; such a pattern counts only the runs that were observed
 	Keys        []string `json:"keys,omitempty"`      // the foreign keys of a statement that may commit, by KeyName
+	Hindrance   string   `json:"hindrance,omitempty"` // what would have kept a router from running the statement's stored code; it has no tables then
 
 	Serializable bool `json:"serializable,omitempty"`
 	Repeatable   bool `json:"repeatable,omitempty"` // the transaction is REPEATABLE READ

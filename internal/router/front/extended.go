@@ -2,6 +2,7 @@ package front
 
 import (
 	"cmp"
+	"errors"
 	"slices"
 	"time"
 
@@ -218,12 +219,14 @@ func (s *session) bindInStore(p *portal) error {
 	if st.Plan == nil || st.Kind != analyze.Select || len(st.Writes) > 0 || st.State.SetsLocally {
 		return s.countAsQuery(st)
 	}
-	if function, _ := s.spans(st.Statement); function {
+	if s.spans(st.Statement).function {
 		return s.countAsQuery(st)
 	}
 	r := state.Request{Statement: st.Statement, Sent: st.source, Query: p.query, Portal: wire.Portal{Name: p.storeName(), MaxRows: 1, BindOnly: true}}
 	_, err := s.dispatch(&r)
-	if err == nil {
+	if errors.Is(err, errParted) {
+		return s.countAsQuery(st)
+	} else if err == nil {
 		p.participant = r.RanAt
 	}
 	return err

@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"slices"
-	"strings"
 
 	"github.com/jackc/pgx/v5/pgconn"
 
@@ -20,22 +19,27 @@ import (
 
 const maxNesting = 200
 
-// apart says whether tables are in several stores, or could be by the time that a statement runs.
-func (s *session) apart(tables []*catalog.Relation) bool {
+// apart says whether tables are in several stores. With early, it says so from the start of a move that will part them.
+func (s *session) apart(tables []*catalog.Relation, early bool) bool {
 	v := s.Tracker.Latest()
 	return tables != nil && len(v.Seeded) > 1 && slices.ContainsFunc(tables, func(table *catalog.Relation) bool {
 		place := v.Place(table.Group)
-		return place.Peer != "" || place.Store == nil || place.Store != v.Place(tables[0].Group).Store
+		return early && place.Peer != "" || place.Store == nil || place.Store != v.Place(tables[0].Group).Store
 	})
 }
 
-// spans says whether a statement has stored code that no one store can run.
-func (s *session) spans(st analyze.Statement) (function, triggers bool) {
+// spanning is which of a statement's stored code no one store can run.
+type spanning struct{ function, after, before bool }
+
+func (which spanning) any() bool { return which != spanning{} }
+
+func (s *session) spans(st analyze.Statement) spanning {
 	if !routine.MayBeTied(st.Plan) || s.Tx.View == nil || s.Tx.Failed {
-		return false, false
+		return spanning{}
 	}
-	ties := routine.TiesOf(s.Tx.View.Analyzer, st)
-	return s.apart(ties.Function), slices.ContainsFunc(ties.Triggers, s.apart) || slices.ContainsFunc(ties.Before, s.apart)
+	ties, early := routine.TiesOf(s.Tx.View.Analyzer, st), routine.MindsKeys(st.Plan)
+	apart := func(tables []*catalog.Relation) bool { return s.apart(tables, early) }
+	return spanning{apart(ties.Function), slices.ContainsFunc(ties.Triggers, apart), slices.ContainsFunc(ties.Before, apart)}
 }
 
 // dispatchTied is dispatch for a statement that may have such code. One that a router cannot run is still tried where its tables are.
@@ -43,11 +47,11 @@ func (s *session) dispatchTied(r *state.Request) (string, error) {
 	if r.Kind == analyze.Execute && s.preparedSpans(r.Name) {
 		return s.runWithin(r, func() (string, error) { return s.expandAndDispatch(r) })
 	}
-	function, triggers := s.spans(r.Statement)
-	if !function && !triggers {
-		return s.run(r, (*call).choose)
+	which := s.spans(r.Statement)
+	if !which.any() {
+		return s.runTogether(r)
 	}
-	work, obstacle := s.routineFor(r, function)
+	work, obstacle := s.routineFor(r, which)
 	if obstacle == nil {
 		return s.runWithin(r, work)
 	}
@@ -56,6 +60,8 @@ func (s *session) dispatchTied(r *state.Request) (string, error) {
 		explained := *e
 		explained.Detail = "A router cannot run its code across stores: " + obstacle.Error() + "."
 		return tag, &explained
+	} else if err == nil {
+		s.recordHindrance(r.Statement)
 	}
 	return tag, err
 }
@@ -66,8 +72,7 @@ func (s *session) preparedSpans(name string) bool {
 		return false
 	}
 	latest, err := s.AnalyzeAgain(st.Statement)
-	function, triggers := s.spans(latest)
-	return err == nil && (function || triggers)
+	return err == nil && s.spans(latest).any()
 }
 
 // expandAndDispatch runs an EXECUTE as the statement that it stands for.
@@ -79,32 +84,28 @@ func (s *session) expandAndDispatch(r *state.Request) (string, error) {
 	return s.dispatch(r)
 }
 
-func (s *session) routineFor(r *state.Request, function bool) (work func() (string, error), obstacle error) {
-	switch {
-	case s.Tx.ChangedSchema:
-		return nil, errors.New("the transaction has changed the schema")
-	case s.Env.Encoding != "UTF8" || !strings.HasPrefix(s.Env.Reported["DateStyle"], "ISO"):
-		return nil, errors.New("that takes client_encoding UTF8 and DateStyle ISO")
-	case !state.ParamsFit(r):
+func (s *session) routineFor(r *state.Request, which spanning) (work func() (string, error), obstacle error) {
+	if err := s.hindrance(); err != nil {
+		return nil, err
+	} else if !state.ParamsFit(r) {
 		return nil, errors.New("the statement lacks parameters")
 	}
 	analyzer := s.Tx.View.Analyzer
-	if function {
+	if which.function {
 		in, err := routine.Invoked(analyzer, r.Statement, r.Query.ParamOIDs)
 		if err == nil {
 			err = s.mayBeOwner(in.Function())
 		}
 		return func() (string, error) { return s.invoke(r, in) }, err
 	}
-	before := slices.ContainsFunc(routine.TiesOf(analyzer, r.Statement).Before, s.apart)
-	handed, err := routine.Begun(analyzer, r.Statement, before)
+	handed, err := routine.Begun(analyzer, r.Statement, which.before)
 	if err == nil && s.Keys.Retimed() {
 		err = routine.Overtaken(analyzer, handed.Plan, true)
 	}
 	for i := 0; err == nil && i < len(handed.Handed); i++ {
 		err = s.mayBeOwner(handed.Handed[i].Function)
 	}
-	if before {
+	if which.before {
 		return func() (string, error) { return s.fireAround(r, handed) }, err
 	}
 	return func() (string, error) {

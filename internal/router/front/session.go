@@ -59,6 +59,8 @@ type session struct {
 	afloat  []floating // see routine_order.go
 	landing bool       // one of those is running
 
+	together      *state.Request // the statement that is under way, if one store owns all that its code uses
+	suitability   suitability
 	droppedBlocks bool // a statement has failed under savepoints of its stored code, which its stores still have
 }
 

@@ -1,5 +1,4 @@
 #!/usr/bin/python3
-# Expected to fail.
 """A table's BEFORE trigger reads a price from another table. Routers of format 11 cannot run that across stores, and today's can. In mid-upgrade,
 `check`, `move` and `flip` pass, and the older routers then refuse every insert with 0A000 until they are restarted. So it goes with all
 else that only today's routers can run. CONTROL=1 restarts every router first.

@@ -1,5 +1,4 @@
 #!/usr/bin/python3
-# Expected to fail.
 """The database has plpgsql.variable_conflict = use_column, and a group has moved for good under format 11. Its trigger, which has no ambiguous name,
 writes another store. From the moment that the stores are upgraded, every insert gets 0A000, through the older routers and the new. Nothing warns of
 that beforehand, and there is no way back. No fault is needed. CONTROL=1 leaves the setting out.

@@ -1,5 +1,4 @@
 #!/usr/bin/python3
-# Expected to fail.
 """A caller needs no USAGE on the schema of a function's argument or result type. It gets 42501 if that function uses several stores."""
 from pair import pair
 

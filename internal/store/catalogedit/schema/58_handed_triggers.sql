@@ -11,15 +11,13 @@ CREATE FUNCTION cleave.own_condition(tree text) RETURNS text LANGUAGE sql IMMUTA
 RETURN CASE WHEN tree ~ '^\{COALESCE[^}]* 99 108 101 97 118 101 46 104 (97 110|101 97) 100 105 110 103 \]\}' -- the setting's name
     THEN regexp_replace(substring(tree FROM '^(?:[^}]*\}){7} (.*)\) :location -?\d+\}$'), '^(\{CONST [^}]*\}) \1$', '\1') ELSE tree END;
 
--- Values pass between the stores as text, which must read back the same. A name that could be a variable's is taken for that, and a query
--- is asked for one row. Routers know the same, as routine.Unsuited, but not a store's own defaults.
+-- Values pass between the stores as text, which must read back the same, and a query with INTO is asked for one row.
+-- Routers know the same, as routine.Unsuited, but not a store's own defaults.
 CREATE FUNCTION cleave.require_exact_text() RETURNS boolean LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
 BEGIN
-    IF current_setting('extra_float_digits')::int < 1 OR current_setting('array_nulls') <> 'on' OR current_setting('plpgsql.variable_conflict') <> 'error'
-        OR current_setting('plpgsql.extra_errors') ~* 'all|too_many_rows'
-    THEN
+    IF current_setting('extra_float_digits')::int < 1 OR current_setting('array_nulls') <> 'on' OR current_setting('plpgsql.extra_errors') ~* 'all|too_many_rows' THEN
         RAISE feature_not_supported USING MESSAGE = 'code that uses several stores needs extra_float_digits above 0, array_nulls, ' -- unsupported.StoredCode
-            'plpgsql.variable_conflict = error, and no too_many_rows in plpgsql.extra_errors';
+            'and no too_many_rows in plpgsql.extra_errors';
     END IF;
     RETURN true;
 END $$;
@@ -193,7 +191,8 @@ BEGIN
             VALUES ('pg_trigger'::regclass, made, 0, 'pg_trigger'::regclass, t.oid, 0, 'a');
         END IF;
         kept := kept || made;
-        own := coalesce(regexp_replace(t.tgqual::text, '^\{CONST [^[]*\[ 1 .*', '\& \&'), cleave.own_condition(blank));
+        own := regexp_replace(t.tgqual::text, '^\{RELABELTYPE :arg (.*) :resulttype 16 [^{}]* :relabelformat 2 [^{}]*\}$', '\1'); -- a domain's, which would show there
+        own := coalesce(regexp_replace(own, '^\{CONST [^[]*\[ 1 .*', '\& \&'), cleave.own_condition(blank));
         UPDATE pg_trigger SET tgqual = cleave_own_condition(concat(substring(blank FROM '^(?:[^}]*\}){7} '), own, ') :location -1}')) WHERE oid = t.oid;
         UPDATE pg_trigger SET tgname = (SELECT stand_in FROM cleave.handed_triggers(rel) WHERE trigger = t.oid), tgisinternal = true,
             tgtype = t.tgtype, tgattr = t.tgattr, tgenabled = t.tgenabled,

@@ -1,0 +1,90 @@
+package front
+
+import (
+	"cmp"
+	"errors"
+	"maps"
+
+	"cleave/internal/cross/routine"
+	"cleave/internal/pg/sqlstate"
+	"cleave/internal/router/state"
+	"cleave/internal/sql/analyze"
+	"cleave/internal/store/pool"
+)
+
+// While one store owns all the tables of some stored code, that store runs it. So a move changes nothing for it, and a reversal undoes the flip.
+
+// errParted ends a try that has left nothing behind, and that a flip has overtaken.
+var errParted = sqlstate.Errorf(sqlstate.Retry, "could not serialize access: a flip has parted the tables of the statement's stored code")
+
+// runTogether runs such a statement, or dispatches it again.
+func (s *session) runTogether(r *state.Request) (string, error) {
+	sent, outer := *r, s.together
+	s.together = r
+	tag, err := s.run(r, (*call).choose)
+	if s.together = outer; err == nil {
+		s.recordHindrance(sent.Statement)
+	}
+	if !errors.Is(err, errParted) || sent.Portal.BindOnly {
+		return tag, err
+	}
+	*r = sent
+	if r.Statement, err = s.AnalyzeAgain(r.Statement); err != nil {
+		return "", err
+	}
+	return s.dispatch(r)
+}
+
+// requireTogether comes before each try is routed. If a flip comes later still, the try is repeated. So a flip waits for a write that cannot be.
+func (s *session) requireTogether(r *state.Request) error {
+	if !r.Alone && len(r.Writes) > 0 && !s.executor.Repeatable(r) && routine.MayBeTied(r.Plan) && routine.TiesOf(s.Tx.View.Analyzer, r.Statement).Any() {
+		for _, table := range r.Reads {
+			if s.Tracker.Latest().Place(table.Group).Peer == "" {
+				continue
+			}
+			if _, err := s.Tx.Locate(table, true); err != nil {
+				return err
+			}
+		}
+	}
+	if s.spans(r.Statement).any() {
+		return errParted
+	}
+	return nil
+}
+
+// suitability is the verdict on a session's latest settings.
+type suitability struct {
+	settings *pool.Settings
+	env      *state.Env
+	err      error
+}
+
+var errChangedSchema = errors.New("the transaction has changed the schema")
+
+// hindrance says what keeps the session from having any code run across stores now.
+func (s *session) hindrance() error {
+	if s.Tx.ChangedSchema {
+		return errChangedSchema
+	}
+	if known := &s.suitability; known.settings != s.Settings || known.env != s.Env {
+		*known = suitability{settings: s.Settings, env: s.Env}
+		values := map[string]string{}
+		maps.Copy(values, s.Settings.Values())
+		values["client_encoding"], values["datestyle"] = s.Env.Encoding, s.Env.Reported["DateStyle"]
+		for _, name := range routine.Settings {
+			known.err = cmp.Or(known.err, routine.Unsuited(name, cmp.Or(values[name], values[pool.StartsWith+name])))
+		}
+	}
+	return s.suitability.err
+}
+
+// recordHindrance tells `cleave check` of that, for a statement whose code one store has run.
+func (s *session) recordHindrance(st analyze.Statement) {
+	if !routine.MayBeTied(st.Plan) || len(st.Reads)+len(st.Writes)+len(st.Locks) < 2 {
+		return
+	}
+	if err := s.hindrance(); err != nil {
+		s.Traffic.Hindered(s.Application(), st, err.Error())
+	}
+}
