@@ -149,7 +149,7 @@ func judgeTarget(st analyze.Statement, table *catalog.Relation) error {
 		return nil
 	case !slices.ContainsFunc(table.UniqueKeys, func(key *catalog.UniqueKey) bool { return key.Primary }):
 		return fmt.Errorf("%s has a BEFORE trigger, and no primary key", table)
-	case st.Sequences != nil || st.Rereads != nil || st.Notifies || st.Stored != nil && st.State.Volatile ||
+	case st.Sequences != nil || st.Rereads != nil || st.Notifies || st.Outside != "" || st.Stored != nil && st.State.Volatile ||
 		slices.ContainsFunc(st.Reads, func(r *catalog.Relation) bool { return r.Group != table.Group && !isCascade(st, r) }):
 		return errors.New("an update or a delete with a BEFORE trigger draws an id, calls a volatile function, or reads another group")
 	}

@@ -2,7 +2,9 @@ package routine
 
 import (
 	"cmp"
+	"fmt"
 	"slices"
+	"strconv"
 	"strings"
 
 	pg "github.com/pganalyze/pg_query_go/v6"
@@ -30,7 +32,7 @@ func (w *writer) bind(c *call, tree *pg.Node) {
 			t.Name = resultName(t.Val)
 		}
 	}
-	listed, unfolded := listedRefs(tree), w.unfoldedRefs(c, tree)
+	listed, hidden := listedRefs(tree), w.unfoldedRefs(c, tree)
 	analyze.Replace(tree, func(n *pg.Node) *pg.Node {
 		if table := n.GetRangeVar(); table != nil {
 			return w.transitionTable(table, func(v string) *pg.Node { return parameter(v, "NULL::"+w.trigger.Table.Qualified+"[]") })
@@ -41,14 +43,26 @@ func (w *writer) bind(c *call, tree *pg.Node) {
 			return nil
 		}
 		value := parameter(v, sample)
-		if slices.Contains(unfolded, ref) {
-			hidden, _ := analyze.ParseExpression("(SELECT $1)")
-			hidden.GetSubLink().Subselect.GetSelectStmt().TargetList[0].GetResTarget().Val, value = value, hidden
+		if slices.Contains(hidden, ref) {
+			value.GetParamRef().Number += unfoldedFrom
 		}
 		if rest == nil || !slices.Contains(listed, ref) {
 			return value
 		}
 		return &pg.Node{Node: &pg.Node_AIndirection{AIndirection: &pg.A_Indirection{Arg: value, Indirection: rest}}}
+	})
+}
+
+// unfoldedFrom is added to the number of a parameter that is one of unfoldedRefs, until its statement is printed.
+const unfoldedFrom = 1 << 20
+
+// unfolded puts each in an expression that is stable and cheap. A subquery would keep the planner from inlining a function, as PostgreSQL does.
+func unfolded(sql string) string {
+	return replaceParameters(sql, func(n int) string {
+		if n < unfoldedFrom {
+			return "$" + strconv.Itoa(n)
+		}
+		return fmt.Sprintf("(CASE WHEN pg_catalog.concat(0) IS NULL THEN $%d ELSE $%[1]d END)", n-unfoldedFrom)
 	})
 }
 

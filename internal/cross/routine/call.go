@@ -218,5 +218,5 @@ func (w *writer) print(tree *pg.Node) string {
 	if err != nil {
 		w.fail("has SQL that cannot be printed")
 	}
-	return text
+	return unfolded(text)
 }

@@ -2,6 +2,7 @@ package check
 
 import (
 	"context"
+	"errors"
 	"strconv"
 
 	"github.com/jackc/pgx/v5/pgconn"
@@ -38,7 +39,10 @@ func withoutStrings(sql string) (string, error) {
 		}
 		return true
 	})
-	return analyze.Print(tree)
+	if sql, err = analyze.Print(tree); err != nil {
+		return "", errors.New(err.Error()) // which is no refusal, since a router does not print it so
+	}
+	return sql, nil
 }
 
 func (s surveyor) Describe(sql string) (fields []pgproto3.FieldDescription, err error) {

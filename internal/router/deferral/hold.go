@@ -3,6 +3,7 @@ package deferral
 import (
 	"cmp"
 	"context"
+	"errors"
 	"hash/crc32"
 	"slices"
 	"strconv"
@@ -306,7 +307,9 @@ func (d *Deferral) EndTurn(r *state.Request, tag string, err error) error {
 			_ = wait() // the statement's own error says more
 		}
 	}
-	if d.Drawn(nil); err != nil {
+	if d.Drawn(nil); errors.Is(err, state.ErrParted) { // its transaction goes on, with all that it has
+		return err
+	} else if err != nil {
 		d.giveBack()
 		d.failClaims()
 		return d.unlessOutread(err)

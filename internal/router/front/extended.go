@@ -224,7 +224,7 @@ func (s *session) bindInStore(p *portal) error {
 	}
 	r := state.Request{Statement: st.Statement, Sent: st.source, Query: p.query, Portal: wire.Portal{Name: p.storeName(), MaxRows: 1, BindOnly: true}}
 	_, err := s.dispatch(&r)
-	if errors.Is(err, errParted) {
+	if errors.Is(err, state.ErrParted) {
 		return s.countAsQuery(st)
 	} else if err == nil {
 		p.participant = r.RanAt

@@ -6,16 +6,12 @@ import (
 	"maps"
 
 	"cleave/internal/cross/routine"
-	"cleave/internal/pg/sqlstate"
 	"cleave/internal/router/state"
 	"cleave/internal/sql/analyze"
 	"cleave/internal/store/pool"
 )
 
 // While one store owns all the tables of some stored code, that store runs it. So a move changes nothing for it, and a reversal undoes the flip.
-
-// errParted ends a try that has left nothing behind, and that a flip has overtaken.
-var errParted = sqlstate.Errorf(sqlstate.Retry, "could not serialize access: a flip has parted the tables of the statement's stored code")
 
 // runTogether runs such a statement, or dispatches it again.
 func (s *session) runTogether(r *state.Request) (string, error) {
@@ -25,7 +21,7 @@ func (s *session) runTogether(r *state.Request) (string, error) {
 	if s.together = outer; err == nil {
 		s.recordHindrance(sent.Statement)
 	}
-	if !errors.Is(err, errParted) || sent.Portal.BindOnly {
+	if !errors.Is(err, state.ErrParted) || sent.Portal.BindOnly {
 		return tag, err
 	}
 	*r = sent
@@ -48,7 +44,7 @@ func (s *session) requireTogether(r *state.Request) error {
 		}
 	}
 	if s.spans(r.Statement).any() {
-		return errParted
+		return state.ErrParted
 	}
 	return nil
 }

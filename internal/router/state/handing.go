@@ -30,6 +30,9 @@ type Handing struct {
 	Events   []routine.Event
 }
 
+// ErrParted ends a try that has left nothing behind, and whose stored code a router must now run.
+var ErrParted = sqlstate.Errorf(sqlstate.Retry, "could not serialize access: a flip has parted the tables of the statement's stored code")
+
 // Planner returns what analyses the present statement.
 func (s *Session) Planner() *analyze.Cache {
 	if s.Handing != nil {

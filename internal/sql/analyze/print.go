@@ -66,6 +66,9 @@ func bracketed(tree *pg.Node) *pg.Node {
 		if cast, ok := m.(*pg.TypeCast); ok && cast.Arg.GetAConst() != nil {
 			wrap = append(wrap, cast.Arg) // or 't'::boolean comes out as true
 		}
+		if part, ok := m.(*pg.A_Indirection); ok && part.Arg.GetCaseExpr() != nil {
+			wrap = append(wrap, part.Arg)
+		}
 		if isOperation(m) {
 			Children(m, func(child proto.Message) {
 				n, _ := child.(*pg.Node)

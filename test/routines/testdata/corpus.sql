@@ -95,6 +95,14 @@ END $$;
 --> SELECT guarded('1', 1)
 --> SELECT guarded('1', 0)
 
+-- served picked
+CREATE FUNCTION picked(list int[], s stock, day text) RETURNS text LANGUAGE plpgsql AS $$ BEGIN
+    PERFORM FROM a_first, stock;
+    RETURN concat(list[2], (s).sku, s.name, ROW(s.*), row_to_json(s.*), day::date > now(), -list[1], pg_typeof(s), 2 = ANY (list));
+END $$;
+--> SELECT picked('{1,2}', '(1,2,3,a,)', 'tomorrow')
+--> SELECT picked(NULL, NULL, NULL)
+
 -- served caught
 CREATE FUNCTION decline() RETURNS void LANGUAGE plpgsql AS $$ BEGIN PERFORM FROM stock; RAISE feature_not_supported; END $$;
 CREATE FUNCTION caught() RETURNS text LANGUAGE plpgsql AS $$ DECLARE r record; BEGIN
