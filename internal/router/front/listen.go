@@ -183,30 +183,31 @@ func (s *session) listenOn(channel string) error {
 
 // subscribe acts on a committed transaction's subscriptions, of which the last for each channel counts.
 func (s *session) subscribe() {
-	var wanted []string
-	changed := false
+	var subs []*state.Subscription
 	for _, l := range s.Tx.Log {
-		sub := l.Subscription
-		if sub == nil {
-			continue
-		}
-		if !changed {
-			wanted, changed = slices.Clone(s.Channels), true
-		}
-		if wanted = slices.DeleteFunc(wanted, sub.Covers); sub.Listen {
-			wanted = append(wanted, sub.Channel)
+		if l.Subscription != nil {
+			subs = append(subs, l.Subscription)
 		}
 	}
-	if !changed {
+	if subs == nil {
 		return
 	}
-	for _, channel := range slices.Clone(s.Channels) {
-		if !slices.Contains(wanted, channel) {
+	wanted := map[string]bool{} // of the channels that it has named
+	for _, sub := range subs {
+		if wanted[sub.Channel] = sub.Listen; sub.Channel == "" {
+			clear(wanted)
+			for _, channel := range s.Channels {
+				wanted[channel] = false
+			}
+		}
+	}
+	for channel, is := range wanted {
+		if !is {
 			s.unlisten(channel)
 		}
 	}
-	for _, channel := range wanted {
-		if s.listenOn(channel) != nil { // dynamic SQL has asked for it
+	for _, sub := range subs {
+		if wanted[sub.Channel] && s.listenOn(sub.Channel) != nil { // dynamic SQL has asked for it
 			s.mail.end(sqlstate.Errorf(sqlstate.SessionLost, "terminating connection because a store is down, and LISTEN cannot take effect"))
 		}
 	}

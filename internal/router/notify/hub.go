@@ -5,6 +5,7 @@ import (
 	"context"
 	"maps"
 	"slices"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -43,7 +44,8 @@ type Hub struct {
 }
 
 type feed struct {
-	channels []string // that its connection listens on
+	channels map[string]bool // that its connection listens on
+	changed  map[string]bool // those that may have got their first listener since, or lost their last
 	wake     context.CancelFunc
 	lost     chan struct{}
 
@@ -72,9 +74,9 @@ func (h *Hub) Listen(ctx context.Context, channel string, l Listener) error {
 	h.mu.Lock()
 	if h.listeners[channel] == nil {
 		h.listeners[channel] = map[Listener]bool{}
+		h.noteChanged(channel)
 	}
 	h.listeners[channel][l] = false
-	h.wakeFeeds()
 	h.mu.Unlock()
 	h.start.Do(func() {
 		go h.merge(h.stores.Context())
@@ -96,18 +98,21 @@ func (h *Hub) Listen(ctx context.Context, channel string, l Listener) error {
 func (h *Hub) Unlisten(channel string, l Listener) {
 	h.mu.Lock()
 	defer h.mu.Unlock()
-	for name, listeners := range h.listeners {
-		if channel == "" || channel == name {
-			if delete(listeners, l); len(listeners) == 0 {
-				delete(h.listeners, name)
-			}
+	names := []string{channel}
+	if channel == "" {
+		names = slices.Collect(maps.Keys(h.listeners))
+	}
+	for _, name := range names {
+		if delete(h.listeners[name], l); len(h.listeners[name]) == 0 {
+			delete(h.listeners, name)
+			h.noteChanged(name)
 		}
 	}
-	h.wakeFeeds()
 }
 
-func (h *Hub) wakeFeeds() {
+func (h *Hub) noteChanged(channel string) {
 	for _, f := range h.feeds {
+		f.changed[channel] = true
 		f.wake()
 	}
 }
@@ -128,7 +133,7 @@ func (h *Hub) admit(channel string, l Listener, patient bool) bool {
 }
 
 func (h *Hub) hears(s *store.Store, channel string) bool {
-	return h.feeds[s] != nil && slices.Contains(h.feeds[s].channels, channel)
+	return h.feeds[s] != nil && h.feeds[s].channels[channel]
 }
 
 // inUse says whether the store has the schema. If it has just got it, those who listen and do not hear it are told.
@@ -179,7 +184,7 @@ func (h *Hub) follow(ctx context.Context, s *store.Store) {
 		if err != nil {
 			return
 		}
-		c, f := g.ConnConfig(), &feed{lost: make(chan struct{}), senders: map[uint32]claim{}}
+		c, f := g.ConnConfig(), &feed{lost: make(chan struct{}), senders: map[uint32]claim{}, channels: map[string]bool{}, changed: map[string]bool{}}
 		c.OnNotification = func(_ *pgconn.PgConn, n *pgconn.Notification) { h.hear(f, n) }
 		if conn, err := pgx.ConnectConfig(ctx, c); err == nil {
 			h.feed(ctx, s, f, conn)
@@ -193,27 +198,24 @@ func (h *Hub) follow(ctx context.Context, s *store.Store) {
 
 // feed keeps a connection's channels in step with the listeners, until the connection fails.
 func (h *Hub) feed(ctx context.Context, s *store.Store, f *feed, conn *pgx.Conn) {
-	var have []string
-	for ctx.Err() == nil && !conn.IsClosed() {
+	for first := true; ctx.Err() == nil && !conn.IsClosed(); first = false {
 		waiting, wake := context.WithCancel(ctx)
 		h.mu.Lock()
 		h.inUse(s) // before it hears more, which may be too late
-		want := slices.Sorted(maps.Keys(h.listeners))
-		if want != nil {
-			want = append(want, stampChannel, senderChannel)
+		if first {
+			for channel := range h.listeners {
+				f.changed[channel] = true
+			}
 		}
-		f.channels = slices.DeleteFunc(slices.Clone(have), func(channel string) bool { return h.listeners[channel] == nil })
+		script, added := h.changesOf(f)
 		h.feeds[s], f.wake = f, wake
 		round, isAsked := f.asked, f.flushed < f.asked
 		h.mu.Unlock()
 		var err error
 		switch {
-		case !slices.Equal(have, want):
-			_, err = conn.Exec(ctx, script("UNLISTEN ", have, want)+script("LISTEN ", want, have))
-			if have = want; want == nil { // it will miss the ends of its claims
-				h.mu.Lock()
-				clear(f.senders)
-				h.mu.Unlock()
+		case script != "":
+			if _, err = conn.Exec(ctx, script); err == nil {
+				h.noteListening(f, added)
 			}
 		case isAsked:
 			err = h.flush(ctx, f, conn, round)
@@ -231,13 +233,34 @@ func (h *Hub) feed(ctx context.Context, s *store.Store, f *feed, conn *pgx.Conn)
 	}
 }
 
-func script(command string, channels, except []string) (sql string) {
-	for _, channel := range channels {
-		if !slices.Contains(except, channel) {
-			sql += command + pgx.Identifier{channel}.Sanitize() + ";"
+// changesOf returns the commands that bring a feed in step. The channels that those leave count as left from now on.
+func (h *Hub) changesOf(f *feed) (script string, added []string) {
+	var sql strings.Builder
+	f.changed[stampChannel], f.changed[senderChannel] = true, true
+	for channel := range f.changed {
+		wanted := h.listeners[channel] != nil || len(h.listeners) > 0 && (channel == stampChannel || channel == senderChannel)
+		switch {
+		case wanted && !f.channels[channel]:
+			sql.WriteString("LISTEN " + pgx.Identifier{channel}.Sanitize() + ";")
+			added = append(added, channel)
+		case !wanted && f.channels[channel]:
+			sql.WriteString("UNLISTEN " + pgx.Identifier{channel}.Sanitize() + ";")
+			delete(f.channels, channel)
 		}
 	}
-	return sql
+	f.changed = map[string]bool{}
+	return sql.String(), added
+}
+
+func (h *Hub) noteListening(f *feed, added []string) {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	for _, channel := range added {
+		f.channels[channel] = true
+	}
+	if !f.channels[senderChannel] { // it will miss the ends of its claims
+		clear(f.senders)
+	}
 }
 
 func (h *Hub) deliver(n *pgconn.Notification) {
@@ -255,7 +278,7 @@ func (h *Hub) lose(s *store.Store) {
 		}
 		f.flushed = f.asked
 		signal(h.flushed)
-		for _, channel := range f.channels {
+		for channel := range f.channels {
 			for l := range h.listeners[channel] {
 				l.Missed(s)
 			}
