@@ -38,6 +38,7 @@ func (sh *share) checkDigest(t shape.Target, r wire.Result) {
 		if string(r.Rows[0][0]) != t.Digest && m.uses(func(spec *shape.Spec) bool { return slices.Contains(spec.Targets(), t) }) ||
 			slices.ContainsFunc(m.Deferred.Steps, func(step Step) bool { return step.Columns != columns && m.specs[step.Spec].Target == t }) {
 			m.refuse(fmt.Sprintf("The definition of %s has changed.", t.Table))
+			m.reply.Code = Redefined
 		}
 	}
 }

@@ -172,10 +172,14 @@ type Reply struct {
 	Finished []string // the stores in which a commit has finished those
 	Drawn    []Drawn  // by Draw
 	Refusal  string   // why a commit has applied nothing
+	Code     string   // the SQLSTATE behind that, if there is one, or Redefined
 	Outcomes []Result // of the steps whose client was told Nothing
 	Backlog  bool
 	Share    time.Duration // of the time for which its batch had the rows
 }
+
+// Redefined is the Code of a commit whose table is not as its router has read it.
+const Redefined = "CL031"
 
 // Drawn is the values of a Draw.
 type Drawn struct {

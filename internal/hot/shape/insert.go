@@ -247,7 +247,7 @@ func (w *writer) insertedRow(r *Insertion, n int, items []*pg.Node, fresh []bool
 		if value == nil && c.Default != "" && !c.Generated {
 			value = w.parse(c.Default)
 		}
-		w.block(!c.Portable && (c.Generated || value != nil && !value.GetAConst().GetIsnull()), ErrType)
+		w.block(!c.Binary || !c.Portable && (c.Generated || value != nil && !value.GetAConst().GetIsnull()), ErrType)
 		if value == nil {
 			row[i], fresh[i] = "NULL::"+c.Base, false
 			continue

@@ -118,10 +118,11 @@ const (
 	ErrSlot             Obstacle = "its store has a slot that decodes all tables"
 )
 
-// A client has read the table's [`xmin`](sql.md#xmin), or the table is being altered, or was altered on a direct connection.
+// A client has read the table's [`xmin`](sql.md#xmin), or the table is being altered, or was altered on a direct connection, or a batch of it has failed in the last 30 s.
 const (
 	ErrXmin        Obstacle = "a client may have read its table's xmin, which is not under row_versions"
 	ErrRedefined   Obstacle = "its table is being changed"
+	ErrBatchFailed Obstacle = "a batch of its table has lately failed, and not for its values"
 	ErrParentMoved Obstacle = "a parent has just moved"
 	ErrDrifted     Obstacle = "its table was changed on a direct connection"
 )

@@ -64,6 +64,7 @@ type Column struct {
 	BaseOID      uint32
 	Typmod       int
 	Category     string
+	Binary       bool   // it has a binary form, without which not even a null can be sent in one
 	Portable     bool   // its binary form means the same in every store, and an explicit cast can stand for an assignment
 	Collation    string // empty if its type has none
 	NotNull      bool

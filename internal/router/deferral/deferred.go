@@ -1,6 +1,7 @@
 package deferral
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"slices"
@@ -202,10 +203,11 @@ func (d *Deferral) refusalOf(reply batch.Reply, err error, whole bool) error {
 		return errOtherwise("A hot row or a table was held for too long.")
 	case reply.Refusal == "":
 		return nil
-	case whole && !d.ticket.taken && d.mayRunAlone():
+	}
+	if err = d.learnFromRefusal(reply.Code); whole && !d.ticket.taken && d.mayRunAlone() {
 		return ErrAlone
 	}
-	return errOtherwise(reply.Refusal)
+	return cmp.Or(err, errOtherwise(reply.Refusal))
 }
 
 // commitRequest returns the request for a commit, with the stores and specs that it involves.
@@ -266,7 +268,9 @@ func (d *Deferral) batchRow(item *deferred, row *ownRow) batch.Insert {
 func (d *Deferral) confirmDraws(written []*store.Store) error {
 	for _, seen := range d.seen {
 		if at, err := d.Stores.Get(seen.Store); err == nil && seen.Run != 0 && !slices.Contains(written, at) && !d.Tx.HasWritten(at) {
-			if g, err := at.Refresh(d.Tx.Context()); err != nil || g.Run() != seen.Run {
+			ctx, cancel := context.WithTimeout(d.Tx.Context(), store.HoldLimit)
+			g, err := at.Refresh(ctx)
+			if cancel(); err != nil || g.Run() != seen.Run {
 				return errOtherwise("Store " + at.Name + " has lost the primary that gave the transaction an id.")
 			}
 		}

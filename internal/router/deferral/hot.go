@@ -7,6 +7,7 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	lru "github.com/hashicorp/golang-lru/v2"
 
@@ -48,6 +49,7 @@ type HotRows struct {
 	answers         *lru.Cache[statementKey, *sync.Map]
 	scarce          sync.Map // its keys are the rows that a session has stopped yielding on
 	lanes           *lru.Cache[laneKey, *rehearsalLane]
+	unbatched       *lru.Cache[string, time.Time] // until when; see learnFromRefusal
 	published       *lru.Cache[publishedKey, *lazy.Value[bool]]
 	containedWrites *lru.Cache[containedKey, *shape.ContainedWrite]
 }
@@ -57,6 +59,7 @@ func NewHotRows(r *state.Shared, pools *pool.Pools, coordinators *rpc.Client) *H
 	h := &HotRows{Shared: r, entrance: hot.NewEntrance()}
 	h.containedWrites, _ = lru.New[containedKey, *shape.ContainedWrite](maxShapes)
 	h.published, _ = lru.New[publishedKey, *lazy.Value[bool]](maxShapes)
+	h.unbatched, _ = lru.New[string, time.Time](maxShapes)
 	h.lanes, _ = lru.New[laneKey, *rehearsalLane](maxShapes)
 	h.habits, _ = lru.New[string, *hot.Habit](maxShapes)
 	h.tables, _ = lru.New[tableKey, *definition](maxShapes)

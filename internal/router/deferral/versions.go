@@ -17,6 +17,9 @@ func (d *Deferral) scriptForBatch(r *state.Request, at *store.Store, of func(*te
 		return nil, obstacle
 	}
 	for _, table := range r.Writes {
+		if d.hot.isUnbatched(table.Qualified) {
+			return nil, shape.ErrBatchFailed
+		}
 		if granted, _ := d.Versions.Claim(d.Tx.Context(), at, table, versions.Batched); !granted {
 			return nil, shape.ErrXmin
 		}
