@@ -114,15 +114,25 @@ def take_snapshots() -> None:
         migration.execute(f"BEGIN ISOLATION LEVEL {level}; SELECT FROM versions")
 
 
+def attempt(migration: psycopg.Connection, sql: str) -> str:
+    try:
+        migration.execute(sql)
+        return "done"
+    except psycopg.Error as error:
+        print(" ", error.diag.message_primary, flush=True)
+        # One PostgreSQL too fails so to alter the column of a constraint that is newer than the snapshot.
+        return "ERROR 40001" if str(error).startswith("could not find tuple for constraint") else f"ERROR {error.sqlstate}"
+
+
 def migrate() -> None:
     for level, migration in migrations.items():
         sql = "SELECT 1" if CONTROL else "; ".join(draw_migration() for _ in range(3))
         print(f"{level}: {sql}", flush=True)
-        while (done := answer(migration, sql + "; COMMIT")) == "ERROR 40001":
+        while (done := attempt(migration, sql + "; COMMIT")) == "ERROR 40001":
             migration.execute(f"ROLLBACK; BEGIN ISOLATION LEVEL {level}")
         if (done, level) == ("ERROR 0A000", "SERIALIZABLE"):  # which is not to be had in two stores
             migration.execute("ROLLBACK")
-        elif str(done).startswith("ERROR"):
+        elif done != "done":
             verdict(False, f"seed {SEED}: {sql} got {done}")
         else:
             model.execute(sql)
