@@ -182,6 +182,9 @@ func (s *session) bind(f *wire.Fields) error {
 	if err == nil && !s.standsAsDescribed(st) {
 		err = s.beginningNothing(func() error { return s.revalidate(st) })
 	}
+	if n := len(p.query.Params); err == nil && (st.Plan == nil || n != max(st.Params, len(st.oids)) || n > len(st.oids) && st.Kind > analyze.Merge) {
+		err = s.countArguments(st, n)
+	}
 	if err != nil {
 		return err
 	}
@@ -200,6 +203,19 @@ func (s *session) bind(f *wire.Fields) error {
 	}
 	s.Out.Message('2', nil)
 	return nil
+}
+
+// countArguments checks a Bind, which no store may ever see.
+func (s *session) countArguments(st *statement, given int) error {
+	if state.IsAnalysed(st.Plan) {
+		if err := s.beginningNothing(func() error { return s.describeStatement(st) }); err != nil {
+			return err
+		}
+	}
+	if given == len(st.oids) {
+		return nil
+	}
+	return sqlstate.Errorf(sqlstate.ProtocolViolation, "bind message supplies %d parameters, but prepared statement %q requires %d", given, st.name, len(st.oids))
 }
 
 // comesNext says whether the client's next message is of a kind, and names a portal after a prefix.
@@ -260,19 +276,16 @@ func (s *session) portal(name []byte) *portal {
 	return s.portals[string(name)]
 }
 
-// readObject reads a Describe or a Close.
-func readObject(f *wire.Fields, message string) (object uint32, name []byte, err error) {
-	object, name = f.Uint(1), f.Name()
-	if err = f.Err(); err == nil && object != 'S' && object != 'P' {
-		err = sqlstate.Errorf(sqlstate.ProtocolViolation, "invalid %s message subtype %d", message, object)
-	}
-	return object, name, err
+func errObject(message string, object uint32) error {
+	return sqlstate.Errorf(sqlstate.ProtocolViolation, "invalid %s message subtype %d", message, object)
 }
 
 func (s *session) describe(f *wire.Fields) error {
-	object, name, err := readObject(f, "DESCRIBE")
-	if err != nil {
+	object, name := f.Uint(1), f.Name()
+	if err := f.Err(); err != nil {
 		return err
+	} else if object != 'S' && object != 'P' {
+		return errObject("DESCRIBE", object)
 	}
 	if object == 'S' {
 		st, err := s.statement(name)
@@ -337,7 +350,7 @@ func (s *session) execute(f *wire.Fields) error {
 	tag, err := s.runPortal(p, &r)
 	if c := r.Followers; c != nil && c.Settle(err) {
 		st.runs++
-		s.notePipelined()
+		s.Tx.Pipelined = s.Tx.State != state.NoTransaction
 		return err
 	}
 	if err == nil && r.Alone && (st.NoTransaction || early) { // PostgreSQL commits the former at once, whatever follows
@@ -349,12 +362,10 @@ func (s *session) execute(f *wire.Fields) error {
 		s.sendTag(tag)
 	}
 	if err == nil && tag != wire.Suspended {
-		s.notePipelined()
+		s.Tx.Pipelined = s.Tx.State != state.NoTransaction
 	}
 	return err
 }
-
-func (s *session) notePipelined() { s.Tx.Pipelined = s.Tx.State != state.NoTransaction }
 
 // onlyFollows says whether the client has sent a Sync, or else has stopped at a Flush, with nothing ahead of it that could run or fail.
 func (s *session) onlyFollows(last byte) bool {
@@ -424,9 +435,11 @@ func (p *portal) storeName() string {
 }
 
 func (s *session) closeObject(f *wire.Fields) error {
-	object, name, err := readObject(f, "CLOSE")
-	if err != nil {
+	object, name := f.Uint(1), f.Name()
+	if err := f.Err(); err != nil {
 		return err
+	} else if object != 'S' && object != 'P' {
+		return errObject("CLOSE", object)
 	}
 	if object == 'S' {
 		delete(s.statements, string(name))

@@ -29,6 +29,8 @@ FAILING = {
     "no savepoint": run("RELEASE none"),
     "a portal that has run": run("SET work_mem = '5MB'") + execute(),
     "a missing parameter": parse("INSERT INTO orders VALUES ($1)") + bind() + execute(),
+    "a missing parameter, never run": parse("INSERT INTO orders VALUES ($1)") + bind(),
+    "a parameter too many": parse("LISTEN news") + bind([1]) + execute(),
     "a Describe of nothing": parse("SELECT 1") + bind() + describe("X"),
     "a Close of nothing": close("X"),
     "a short Bind": message("B", b"\0one\0\0"),
