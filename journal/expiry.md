@@ -11,7 +11,7 @@ showed one dry run and acted on a second, with other options. Both went by one s
 
 1. The newest point is whole in every store, is later than each backup that goes, and the backup from which it would be restored stays, with all the log after it.
 2. The oldest backup that stays is of as much use as any that goes. pgBackRest counts a damaged one towards retention, and the points after that rest on the one before.
-3. Both still hold once `verify` has read every byte.
+3. Both still hold once `verify` has read every byte, of each store in the point.
 
 It takes a point itself if it lacks one.
 
@@ -34,7 +34,7 @@ A lock in the node's directory would not have reached a deposed primary's remova
 | --- | --- |
 | `verify` before each point, or each listing | It reads the whole stanza: 2.45 has no `--set`. And the damage can come later. |
 | Remove or mark what it finds | A bundle has sound files too, and `archive-push` would put a mark into every repository. |
-| **`verify` before a removal, and an earlier backup if a restore finds damage** | Chosen. It is about one reading a week. pgBackRest retries a damaged file for 15 s. |
+| **`verify` before a removal, and an earlier backup if a restore finds damage** | Chosen. Each store reads every stanza about once a week. pgBackRest retries a damaged file for 15 s. |
 
 So `list` can still show a point whose only copy of a file has rotted since. Nothing but a second repository can mend that.
 

@@ -1,7 +1,8 @@
-# Another store's rot lets the last point expire
+# Another store's rot let the last point expire
 
-- **Found by:** An outside test of the operator's tools, run by a model.
-- **Showed as:** One store's expiry refused, since `verify` had found a rotten segment. The other store's then removed the backup of the last point that could be restored.
-- **Cause:** An expiry verifies only its own stanza, and takes the other stores' part of the point by names and sizes.
-- **Fix:** open.
-- **Test:** `test/finds/operator/another-stores-rot-lets-the-last-point-expire.py`.
+- **Found by:** A tester of the latest fixes, a model.
+- **Showed as:** One store's expiry refused for a rotten file, and another's then removed the last point that restored.
+- **Cause:** [An expiry](../expiry.md) read only its own stanza.
+- **Fix:** It reads that of each store in the point, and `status` says whose damage holds it up.
+- **Cost:** With n stores, each stanza is read n times for each round of full backups.
+- **Test:** `operator/another-stores-rot-lets-the-last-point-expire.py`.

@@ -25,6 +25,7 @@ var errNoLaterPoint = errors.New("no later restore point is whole in every store
 // a successor's, and a repository has nothing to fence it with. So it only ever runs dry. The node shows that a restore can do without
 // what it has named, and that there is no successor yet. No later point needs any of that, however late it goes.
 func (k *keeper) expire(ctx context.Context, self *node.Report, repo int, args ...string) ([]string, error) {
+	k.othersDamage = nil
 	history, held, err := k.lookInto(ctx, self, repo)
 	if err != nil {
 		return nil, err
@@ -100,11 +101,14 @@ func (k *keeper) canDoWithout(ctx context.Context, history wal.History, held *ho
 	if err := held.keepsItsStart(ctx, history, plan); err != nil {
 		return err
 	}
-	at, err := k.latestPlace(ctx, held, plan)
+	p, at, err := k.latestPlace(ctx, held, plan)
 	if err != nil {
 		return err
 	}
 	if _, err := held.without(plan).backupFor(ctx, history, at); err != nil {
+		return err
+	}
+	if err := k.othersRestore(ctx, p, at, false); err != nil {
 		return err
 	}
 	read, err := held.verify(ctx)
@@ -123,18 +127,37 @@ func (k *keeper) canDoWithout(ctx context.Context, history wal.History, held *ho
 	case !read.Valid[label]:
 		return fmt.Errorf("pgbackrest verify has not read backup %s", label)
 	}
+	return k.othersRestore(ctx, p, at, true)
+}
+
+// othersRestore fails if damage keeps another store from a point. Unless it reads their stanzas, it goes by what it has found before.
+func (k *keeper) othersRestore(ctx context.Context, p Point, own Place, reading bool) error {
+	for i, at := range p.Stores {
+		if at == own {
+			continue
+		}
+		other := p.sources[i].held
+		if k.recallDamage(other); reading {
+			if _, err := other.verify(ctx); err != nil {
+				return fmt.Errorf("%s: %w", other.place, err)
+			}
+		}
+		if _, err := other.backupFor(ctx, nil, at); err != nil {
+			k.othersDamage = fmt.Errorf("nothing expires until store %s has a new full backup: %w", at.Store, err)
+			return err
+		}
+	}
 	return nil
 }
 
-// latestPlace returns the store's in the newest point, which must be later than each backup that goes. There is none if the store is not
+// latestPlace returns the newest point, which must be later than each backup that goes, and the store's place in it. There is none if the store is not
 // in use, or has been released and is restored by pgBackRest itself.
-func (k *keeper) latestPlace(ctx context.Context, held *holding, plan pgbackrest.Expiry) (at Place, _ error) {
+func (k *keeper) latestPlace(ctx context.Context, held *holding, plan pgbackrest.Expiry) (p Point, at Place, err error) {
 	if k.cluster.HasOnlyStores() {
-		return at, nil
+		return p, at, nil
 	}
-	p, err := k.repo.newest(ctx, held.repo.Key)
-	if err != nil {
-		return at, err
+	if p, err = k.repo.newest(ctx, held.repo.Key); err != nil {
+		return p, at, err
 	}
 	early := func(b pgbackrest.Backup) bool { return p.Time.Unix() <= b.Timestamp.Stop } // the next point may have the store
 	if i := slices.IndexFunc(p.Stores, func(at Place) bool { return at.Stanza == held.stanza && at.System == held.system }); i >= 0 {
@@ -144,9 +167,9 @@ func (k *keeper) latestPlace(ctx context.Context, held *holding, plan pgbackrest
 		}
 	}
 	if slices.ContainsFunc(held.backups, early) {
-		return at, errNoLaterPoint
+		err = errNoLaterPoint
 	}
-	return at, nil
+	return p, at, err
 }
 
 // backupFor returns the one from which a place would be restored, or with no place the newest that is whole.

@@ -37,6 +37,8 @@ type keeper struct {
 	failed   map[int]failedBackup
 	expiring map[int]bool               // the expiry after the last backup has yet to succeed
 	damaged  map[string]map[string]bool // see holding; by its place
+
+	othersDamage error // that holds an expiry up; it is for `cleave status` alone
 }
 
 func newKeeper(c *config.Cluster, name string) (*keeper, error) {
@@ -86,12 +88,17 @@ func (k *keeper) look(ctx context.Context, self *node.Report) (wal.History, []*h
 	history, err := k.segments.History(uint32(self.Term))
 	holdings := holdingsOf(stanza, info, system)
 	for _, held := range holdings {
-		if known := k.damaged[held.place]; known != nil {
-			held.damaged = known
-		}
-		k.damaged[held.place] = held.damaged
+		k.recallDamage(held)
 	}
 	return history, holdings, errors.Join(err, postgres.NoteStanza(k.cluster, k.store, k.node, stanza, info.Unencrypted))
+}
+
+// recallDamage has a holding share what earlier ones have found.
+func (k *keeper) recallDamage(held *holding) {
+	if known := k.damaged[held.place]; known != nil {
+		held.damaged = known
+	}
+	k.damaged[held.place] = held.damaged
 }
 
 // lookInto is look for one repository, whose list of backups it mends first.
@@ -171,7 +178,7 @@ func (k *keeper) lead(ctx context.Context, self *node.Report) error {
 		}
 	}
 	trouble = errors.Join(err, trouble)
-	return errors.Join(trouble, waits, k.noteTrouble(ctx, errors.Join(trouble, k.unencrypted(ctx, holdings))))
+	return errors.Join(trouble, waits, k.noteTrouble(ctx, errors.Join(trouble, k.othersDamage, k.unencrypted(ctx, holdings))))
 }
 
 // prepare is look, once every repository has the stanza and the archiver may push.

@@ -1,5 +1,4 @@
 #!/usr/bin/python3
-# Expected to fail.
 """Two stores keep one full backup each. In the second, a segment rots, so no later point can be restored, and that store's expiry rightly refuses. The first store's
 expiry then removes the backup of the last point that could. The archive had a sound point until that command, and has none after it, though one is listed.
 Breaks R2, and docs/recovery.md's "A backup expires only once a later point is whole in every store, and pgBackRest's `verify` has read what stays".
