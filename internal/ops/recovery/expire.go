@@ -105,8 +105,15 @@ func (k *keeper) canDoWithout(ctx context.Context, history wal.History, held *ho
 	if err != nil {
 		return err
 	}
-	if _, err := held.without(plan).backupFor(ctx, history, at); err != nil {
+	left := held.without(plan)
+	stays := func(label string) bool {
+		return slices.ContainsFunc(left.backups, func(b pgbackrest.Backup) bool { return b.Label == label })
+	}
+	if _, err := left.backupFor(ctx, history, at); err != nil {
 		return err
+	}
+	if label, _ := held.backupFor(ctx, history, at); !stays(label) && at.Segment != "" && left.backups[len(left.backups)-1].Archive.Stop >= at.Segment {
+		return errNoLaterPoint // the next one will rest on the newest backup
 	}
 	if err := k.othersRestore(ctx, p, at, false); err != nil {
 		return err
@@ -122,7 +129,7 @@ func (k *keeper) canDoWithout(ctx context.Context, history wal.History, held *ho
 	switch {
 	case err != nil:
 		return err
-	case !slices.ContainsFunc(held.without(plan).backups, func(b pgbackrest.Backup) bool { return b.Label == label }):
+	case !stays(label):
 		return fmt.Errorf("backup %s is the one that a restore would take; take a later one first", label)
 	case !read.Valid[label]:
 		return fmt.Errorf("pgbackrest verify has not read backup %s", label)

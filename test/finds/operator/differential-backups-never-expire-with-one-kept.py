@@ -1,5 +1,4 @@
 #!/usr/bin/python3
-# Expected to fail.
 """The repository keeps one differential backup, a job takes them with `cleave pgbackrest NODE -- backup --type=diff`, and there are restore points in between. None of
 them expires, though each command reads the whole stanza. It says "take a later one first" of a backup that has a later one. No fault is needed.
 Breaks docs/recovery.md's "takes such a point if it must".
