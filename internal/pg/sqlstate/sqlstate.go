@@ -32,6 +32,7 @@ const (
 	RestrictViolation       = "23001"
 	ForeignKeyViolation     = "23503"
 	NotNullViolation        = "23502"
+	UniqueViolation         = "23505"
 	CheckViolation          = "23514"
 	ActiveTransaction       = "25001"
 	NoActiveTransaction     = "25P01"

@@ -41,7 +41,7 @@ type hotUse struct {
 	shows          []string // the sequences whose values its rehearsal draws for the client
 	kept           bool     // those would survive a failover
 	queued         bool     // it has asked the queue for them
-
+	doomedBy       *script  // whose rehearsal has failed for a bad value
 }
 
 // answer is the outcome of an attempt to answer a statement without running it. With no tag it runs after all.
@@ -418,7 +418,8 @@ func (d *Deferral) sendRehearsal(at *store.Store, sc *script, q wire.Query, drew
 		return nil, shape.ErrRedefined, nil
 	case sqlstate.Of(p.err) == sqlstate.InsufficientPrivilege:
 		sc.denied.Store(d.Env.Role, true)
-	case d.ticket.taken && sc.insertion != nil && isBadValue(p.err): // to take its hot rows first would fail all later tickets
+	case d.ticket.taken && sc.insertion != nil && isBadValue(p.err) && !sc.misjudges.Load(): // to take its hot rows first would fail all later tickets
+		d.use.doomedBy = sc
 		return nil, shape.ErrBadValue, d.Tx.Interruption()
 	}
 	logRehearsal(q, p.err)
@@ -476,6 +477,7 @@ func withResults(q *wire.Query, r *state.Request, width, n int) {
 }
 
 // runDoomed runs a statement whose rehearsal has found a duplicate or a failed check, for the sake of PostgreSQL's own error.
+// It lacks the deferred statements before it, so only an error that the row itself causes counts.
 func (d *Deferral) runDoomed(r *state.Request) error {
 	if err := d.FillHoles(); err != nil {
 		return err
@@ -483,11 +485,18 @@ func (d *Deferral) runDoomed(r *state.Request) error {
 	start, alone := d.Out.Mark(), r.Alone
 	r.Alone = false
 	_, err := d.run(r)
-	if r.Alone = alone; err != nil {
+	if r.Alone = alone; err != nil && !mayComeOfOtherRows(sqlstate.Of(err)) {
 		return err
 	}
-	d.Out.Retract(start)
-	return errOtherwise("A statement that was found to fail has succeeded.")
+	if d.Out.Retract(start); d.use.doomedBy != nil {
+		d.use.doomedBy.misjudges.Store(true)
+	}
+	return errOtherwise("A statement that was found to fail has turned out otherwise.")
+}
+
+func mayComeOfOtherRows(code string) bool {
+	own := []string{sqlstate.NotNullViolation, sqlstate.CheckViolation, sqlstate.UniqueViolation}
+	return txn.MayComeOfRows(code) && !strings.HasPrefix(code, "22") && code != sqlstate.LockNotAvailable && !slices.Contains(own, code)
 }
 
 func errOtherwise(detail string) error {

@@ -4,8 +4,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/jackc/pgx/v5/pgconn"
-
 	"cleave/internal/hot/batch"
 	"cleave/internal/pg/sqlstate"
 )
@@ -20,7 +18,9 @@ func (d *Deferral) learnFromRefusal(code string) error {
 	switch {
 	case code == "" || slices.Contains([]string{"22", "23", "40", "P0"}, code[:2]): // it comes of values, which others have changed
 	case code == sqlstate.InvalidPassword:
-		return &pgconn.PgError{Severity: "ERROR", Code: code, Routine: "auth_failed", Message: "password authentication failed for user " + d.Login.User}
+		failed := sqlstate.Errorf(code, "password authentication failed for user %q", d.Login.User)
+		failed.Routine = "auth_failed" // as in the store's own, which ends the session
+		return failed
 	case code == batch.Redefined:
 		for item := range d.pending {
 			item.script.outdate()

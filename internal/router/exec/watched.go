@@ -1,6 +1,7 @@
 package exec
 
 import (
+	"context"
 	"slices"
 
 	"cleave/internal/commit/xact"
@@ -82,7 +83,9 @@ func (x *Executor) Watching(p *txn.Participant, r *state.Request, run func() (st
 	if err := x.confirmHarmless(p, r); err != nil {
 		return "", err
 	}
-	if _, err := p.Store.Refresh(x.Tx.Context()); err != nil {
+	ctx, cancel := context.WithTimeout(x.Tx.Context(), store.HoldLimit)
+	defer cancel()
+	if _, err := p.Store.Refresh(ctx); err != nil {
 		return "", err
 	}
 	return "", &AgainError{Cause: txn.ErrMarksChanged}
