@@ -82,7 +82,8 @@ func (src *source) writeRoles(ctx context.Context, out io.Writer, names, holders
 		fmt.Fprint(out, block("BEGIN CREATE ROLE %s; EXCEPTION WHEN duplicate_object THEN END", pgx.Identifier{name}.Sanitize()))
 	}
 	script, custom, err := seed.RoleScript(ctx, src.conn, names...)
-	fmt.Fprint(out, script)
+	// The store may be newer than the database, and have roles and settings built in that this lacks. psql shows those errors, and goes on.
+	fmt.Fprint(out, "\\set ON_ERROR_STOP off\n\\set ON_ERROR_ROLLBACK on\n", script, "\\set ON_ERROR_ROLLBACK off\n\\set ON_ERROR_STOP on\n")
 	return custom, err
 }
 

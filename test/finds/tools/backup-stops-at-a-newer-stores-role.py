@@ -1,5 +1,4 @@
 #!/usr/bin/python3
-# Expected to fail.
 """The database runs PostgreSQL 15, and a group has moved to a store of 18. There its team makes a role of its own for maintenance, as a member of pg_maintain.
 `cleave backup` exits 0 with no warning. Its script does not restore into the database's own version: it stops at that role, before the materialized views, subscriptions
 and event triggers, and while functions still have the paths that were lent to them. No fault is needed. CONTROL=1 leaves the membership out.
