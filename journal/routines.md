@@ -161,6 +161,19 @@ Serving a role that lacks `USAGE` would need a copy that is a function, since a 
 `SET CONSTRAINTS`, and the types of a call that uses a record which no query has filled. Each gets `0A000` or `54000`, and applies nothing.
 
 **The tests.** `corpus.sql` has ordinary code with its verdicts, on which `check`, the routers and PostgreSQL must agree. `TestGeneratedSessions` draws 51 types, rights, settings, drivers' forms and migrations.
+On the code before these fixes it failed at its first seed, for JDBC's parameter, and the corpus found several wrong answers. `code-follows-its-tables-through-flips.py` has ten clients meet eight flips.
+
+**The cost** is the median time of 1,500 lone statements, in three alternated runs on a busy machine:
+
+| | Before | After |
+| --- | --- | --- |
+| A trigger with one update | 3.1, 3.0 and 2.3 ms | 3.3, 3.4 and 2.3 ms |
+| One that passes its whole row | 2.8, 2.7 and 2.1 ms | 2.9, 3.1 and 2.9 ms |
+| A function with two queries | 3.8, 3.1 and 2.7 ms | 4.0, 4.0 and 4.1 ms |
+
+The query that lists unfit types takes about 4 ms of each load of a small catalog.
+
+**Still different.** A record's text that takes collation C from a column or a function of type `name` loses that. Only `current_user`, its kin and variables are looked for, since a description shows no collation.
 
 ## EverShop
 

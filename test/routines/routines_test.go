@@ -180,3 +180,20 @@ func TestABeforeTriggerLosesNoUpdate(t *testing.T) {
 	assert.Contains(t, p.routed.run(`SELECT (100 * sum(price))::int, (SELECT count(*) FROM log WHERE entry LIKE 'BEFORE UPDATE%') FROM quotes`),
 		fmt.Sprintf(`["%d" "%[1]d"]`, done.Load()))
 }
+
+func TestATypeThatChangesUnderAFunctionFailsIt(t *testing.T) {
+	p := newSplitPair(t, `CREATE TYPE bill AS (code int, total int); INSERT INTO a_first VALUES (1);
+		CREATE FUNCTION total(b bill) RETURNS int LANGUAGE plpgsql AS $$ DECLARE n int; BEGIN
+			PERFORM FROM a_first FOR UPDATE; SELECT count(*) INTO n FROM log; RETURN b.total;
+		END $$`)
+	holder, east := connect(t, p.cluster.DSN(0)), pgtest.Connect(t, p.cluster.StoreDSN("east"))
+	holder.run(`BEGIN; SELECT FROM a_first FOR UPDATE`)
+	answer := make(chan []string, 1)
+	go func() { answer <- p.routed.run(`SELECT total('(1,100)')`) }()
+	require.Eventually(t, func() (waits bool) {
+		return east.QueryRow(t.Context(), `SELECT count(*) > 0 FROM pg_locks WHERE NOT granted`).Scan(&waits) == nil && waits
+	}, clustertest.Timeout, 10*time.Millisecond)
+	require.Equal(t, []string{"ALTER TYPE"}, connect(t, p.cluster.DSN(0)).run(`ALTER TYPE bill DROP ATTRIBUTE code, ADD ATTRIBUTE tip int`))
+	holder.run(`COMMIT`)
+	assert.Contains(t, (<-answer)[0], "ERROR 40001")
+}

@@ -89,6 +89,7 @@ func (w *writer) perform(text string) string {
 }
 
 func (w *writer) sqlStatement(sql, into string, strict bool, record, whole string) string {
+	w.noteRecord(sql, record)
 	c, tree, plan := w.study(sql)
 	if w.count = nativeCount; c == nil {
 		return whole
@@ -128,6 +129,7 @@ func limit(query *pg.SelectStmt, rows int64) {
 
 // loopQuery is expression for a FOR loop's query. PostgreSQL runs that a few rows at a time, between the loop's statements.
 func (w *writer) loopQuery(text, record string) (_ *call, rows string) {
+	w.noteRecord(text, record)
 	c, tree, plan := w.study(text)
 	if c == nil && record != "" && w.function.ReturnsSet { // for its columns
 		c, tree, plan = w.studyCall(text)

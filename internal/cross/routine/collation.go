@@ -16,6 +16,7 @@ import (
 var (
 	plainOperators = []string{"=", "<>", "||", "+", "-", "*", "/", "%", "->", "->>", "#>", "#>>", "@>", "?"}
 	plainFunctions = regexp.MustCompile(`^(concat(_ws)?|format|length|left|right|count|sum|pg_notify|row_to_json|to_jsonb?|jsonb?_build_(object|array))$`)
+	nameSample     = regexp.MustCompile(`(?i)^NULL::"?name"?$`)
 	uncollatable   = regexp.MustCompile(`(?i)^NULL::("pg_catalog"\.)?"?((big|small)?int(eger|\d)?|numeric|bool(ean)?|uuid|date|timestamp(tz)?|interval|jsonb?)\b`)
 )
 
@@ -45,6 +46,37 @@ func (w *writer) mayCollate(tree *pg.Node) (may bool) {
 		return !may
 	})
 	return may
+}
+
+// noteRecord is for a statement that may fill one. A text that is made of a name has collation C there, and would lose that as it passes.
+func (w *writer) noteRecord(sql, record string) {
+	tree, err := analyze.Statement{SQL: sql}.Tree()
+	if record == "" || err != nil {
+		return
+	}
+	isName := func(m proto.Message) bool {
+		switch n := m.(type) {
+		case *pg.SQLValueFunction:
+			return n.Op >= pg.SQLValueFunctionOp_SVFOP_CURRENT_ROLE
+		case *pg.ColumnRef:
+			return nameSample.MatchString(w.scope[n.Fields[0].GetString_().GetSval()].sample)
+		}
+		return false
+	}
+	for _, target := range analyze.Results(tree) {
+		if value := target.GetResTarget().GetVal(); !isName(analyze.Unwrap(value)) {
+			analyze.Walk(value, func(m proto.Message) bool {
+				w.keepsName = w.keepsName || isName(m)
+				switch n := m.(type) {
+				case *pg.A_Expr:
+					return slices.Equal(strs(n.Name), []string{"||"}) // a comparison gives no text
+				case *pg.SubLink:
+					return false
+				}
+				return true
+			})
+		}
+	}
 }
 
 // collationOf returns an expression that says whether some arguments have another collation than the default one. It evaluates none.

@@ -122,8 +122,9 @@ func (c *Copy) make(cache *analyze.Cache) error {
 		w.declarations.WriteString("cleave_returned record;")
 	}
 	c.body = fmt.Sprintf("<<%s>> DECLARE %s BEGIN %s %s END;", quote(c.function.Name), &w.declarations, markOf(0, proofMark), body)
-	if w.err == nil && c.collates && slices.ContainsFunc(c.inputs, func(input column) bool { return c.trigger.Table == nil && input.sqlType == `"name"` }) {
-		return errors.New("takes a name, which gives its variables collation C")
+	takesName := c.trigger.Table == nil && slices.ContainsFunc(c.inputs, func(input column) bool { return input.sqlType == `"name"` })
+	if c.collates && (takesName || w.keepsName) {
+		w.fail("takes a name, or keeps a text that is made of one in a record, which gives it collation C")
 	}
 	return w.err
 }

@@ -32,6 +32,7 @@ type writer struct {
 
 	declarations strings.Builder     // of the function's own variables
 	outermost    map[string]variable // the scope that the function's name labels
+	keepsName    bool                // see noteRecord
 	returnsLate  bool                // see result
 }
 

@@ -169,6 +169,12 @@ CREATE TRIGGER shouted AFTER INSERT ON a_shouted FOR EACH ROW EXECUTE FUNCTION s
 CREATE FUNCTION named(who name, word text) RETURNS text LANGUAGE plpgsql AS $$ BEGIN PERFORM FROM a_first, stock; RETURN upper(word); END $$;
 --> SELECT named('a', 'é')
 
+-- refused signed
+CREATE FUNCTION signed() RETURNS text LANGUAGE plpgsql AS $$ DECLARE r record; BEGIN
+    PERFORM FROM a_first; SELECT name || current_user AS line INTO r FROM stock WHERE sku = 2; RETURN upper(r.line);
+END $$;
+--> SELECT signed()
+
 -- refused refund
 CREATE FUNCTION refund(id int) RETURNS void LANGUAGE plpgsql AS $$ BEGIN DELETE FROM a_first; DELETE FROM history; END $$;
 CREATE FUNCTION refund(reference text) RETURNS void LANGUAGE plpgsql AS $$ BEGIN END $$;
