@@ -39,7 +39,8 @@ EVENTS = [
     EMPTIES_COPY, REWRITES, RELOADS, "repair", "drop the outbox", "ALTER TABLE {t} ADD CHECK (n >= 0)", "VACUUM FULL {t}",
     "ALTER TABLE {t} ADD c{n} tsquery DEFAULT 'a | b'", "ALTER TABLE {t} ADD c{n} timestamptz DEFAULT now()", "ALTER TABLE {t} ADD c{n} float8 DEFAULT random()",
     "ALTER TABLE {t} ADD c{n} int; UPDATE {t} SET c{n} = 1; ALTER TABLE {t} ALTER c{n} SET NOT NULL, ALTER c{n} SET DEFAULT 1",
-    "ALTER TABLE {t} RENAME spare TO c{n}; ALTER TABLE {t} ADD spare int DEFAULT 0, DROP c{n}", "CREATE UNIQUE INDEX ON {t} (n, k)", "CREATE INDEX CONCURRENTLY ON keyed (n)",
+    "ALTER TABLE {t} RENAME spare TO c{n}; ALTER TABLE {t} ADD spare int DEFAULT 0, DROP c{n}", "CREATE UNIQUE INDEX i{n} ON {t} (n, k)",
+    "CREATE INDEX CONCURRENTLY i{n} ON keyed (n)",  # two that overlap would choose one name
     "CREATE TABLE parted_{n} PARTITION OF parted FOR VALUES FROM ({n}) TO ({n} + 1)",
 ]
 NOT_APPLIED = {"40001", "40P01", "0A000"}
