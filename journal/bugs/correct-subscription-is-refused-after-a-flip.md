@@ -1,7 +1,8 @@
-# A correct subscription is refused after a flip
+# A correct subscription was refused after a flip
 
-- **Found by:** A tester of the latest fixes, a model.
-- **Showed as:** With another `CONNECTION`, one got `55000` although its origin was where the hint said. Another got it with a new slot, which stayed in the publisher.
-- **Cause:** `cleave.resume_subscription` compares `0/0` with null, and takes the word `create_slot` to mean false.
-- **Fix:** open.
+- **Found by:** A review of the fix that carries a subscription's position, by a model.
+- **Showed as:** `55000` with `create_slot = true`, and after the hint had been followed for the position 0/0.
+- **Cause:** The option's value was not read, and an origin at 0/0 shows as null.
+- **Fix:** Both are read as PostgreSQL means them.
+- **Cost:** None.
 - **Test:** `test/finds/moves/correct-subscription-is-refused-after-a-flip.py`.

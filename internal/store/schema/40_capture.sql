@@ -598,6 +598,8 @@ BEGIN
     IF EXISTS (SELECT FROM cleave.captured c WHERE c.group_id = end_capture.group_id) THEN
         RAISE object_in_use USING MESSAGE = 'a table''s triggers have been switched on again';
     END IF;
+    DELETE FROM cleave.left_subscriptions l WHERE l.group_id = $1 AND NOT cleave.owns($1);
+    UPDATE cleave.left_subscriptions l SET connection = '' WHERE l.group_id = $1;
     DELETE FROM cleave.captures c WHERE c.group_id = end_capture.group_id;
     IF NOT FOUND THEN
         RETURN;

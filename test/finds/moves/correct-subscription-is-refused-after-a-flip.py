@@ -1,5 +1,4 @@
 #!/usr/bin/python3
-# Expected to fail.
 """After a flip, the new owner subscribes with another CONNECTION, as with its team's own password. Two correct ways get 55000. If the old subscription had applied
 nothing but its first copy, the hint says to advance the origin to 0/0, which changes nothing. And one that makes a new slot by `create_slot = true` leaves that
 slot in the publisher, where it keeps the log and fails the next try. No fault is needed. Breaks F14.

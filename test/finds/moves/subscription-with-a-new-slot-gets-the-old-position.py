@@ -1,5 +1,4 @@
 #!/usr/bin/python3
-# Expected to fail.
 """A subscription is left behind at a flip, and its publisher is then made anew at the same address, as by a dump and restore. The new owner subscribes afresh, disabled,
 with a new slot of the default name, and enables that. It silently skips every change until the new publisher's log has passed the old one's. No fault is needed. Breaks T1 and F14.
 

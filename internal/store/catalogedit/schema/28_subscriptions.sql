@@ -2,6 +2,7 @@
 -- So no guard can hold it: it must not run while one of its tables is another store's, or is behind a fence.
 
 -- In a group's next owner: how far the last one's subscriptions had come, each with the hash of its CONNECTION.
+-- The move's end blanks that, since the address may later be another publisher's.
 CREATE TABLE cleave.left_subscriptions (group_id int, slot name, connection text NOT NULL, applied pg_lsn NOT NULL, PRIMARY KEY (group_id, slot));
 
 CREATE VIEW cleave.subscribed AS
@@ -36,19 +37,20 @@ CREATE FUNCTION cleave.resume_subscription(sub oid, made boolean) RETURNS void L
 DECLARE
     origin text := 'pg_' || sub;
     was    record;
+    new_slot boolean := made AND current_query() !~* '\m(create_slot|connect)"?\s*=\s*[''"]?(false|off|0)\M'; -- no catalog says
 BEGIN
     IF made AND EXISTS (SELECT FROM cleave.left_subscriptions) THEN -- an origin's position outlasts a rollback, and passes to the next with its number
         PERFORM pg_replication_origin_advance(origin, '0/0');
     END IF;
     FOR was IN DELETE FROM cleave.left_subscriptions l USING pg_subscription s, pg_subscription_rel r, cleave.placements_in(ARRAY[srrelid]) p
-        WHERE s.oid = sub AND subenabled AND srsubid = sub AND (l.group_id, l.slot) = (p.group_id, subslotname)
+        WHERE s.oid = sub AND (subenabled OR new_slot) AND srsubid = sub AND (l.group_id, l.slot) = (p.group_id, subslotname)
         RETURNING l.*, subname, l.connection = md5(subconninfo) AS same, srsubstate
     LOOP
-        CONTINUE WHEN was.srsubstate <> 'r' OR made AND current_query() !~* 'create_slot' OR pg_replication_origin_progress(origin, false) >= was.applied;
+        CONTINUE WHEN was.srsubstate <> 'r' OR new_slot OR coalesce(pg_replication_origin_progress(origin, false), '0/0') >= was.applied;
         IF NOT was.same THEN
             RAISE object_not_in_prerequisite_state USING
                 MESSAGE = format('subscription %I could apply again what the last owner of its tables had from slot %I', was.subname, was.slot),
-                HINT = format('Give it the old one''s CONNECTION. Or create it disabled, advance its origin to %s, and enable it. For another publisher, name another slot.', was.applied);
+                HINT = format('If that is the same slot, create it disabled, advance its origin to %s, and enable it. Otherwise name another slot.', was.applied);
         END IF;
         PERFORM pg_replication_origin_advance(origin, was.applied);
     END LOOP;
