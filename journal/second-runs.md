@@ -33,8 +33,8 @@ The rule above takes a rollback for an undoing. It is none for a slot, `dblink`,
 That gives a trait, which keeps a statement off every shortcut. The session counts such statements as they are sent, with the pieces that the router runs for them. The one loop that repeats anything fails a try that has moved the count.
 It cannot tell whether the store got as far as the call, so it gives `40001` either way.
 
-Dynamic SQL goes by names: of those functions, and of the functions, views and tables that lead to one. If its text could be anything, it goes by whether the database has any such function that is not built in.
-So a text that comes from a row, and calls a built-in one, is still repeated. To close that would fail every job runner at each failover.
+Dynamic SQL goes by names: of those functions, and of the functions, views and tables that lead to one. If its text could be anything, it goes by whether the database has any such function that the application has added, or the store has a feed.
+The first form left the feed out, and [a job runner lost events](bugs/poll-from-a-rows-text-is-repeated.md). It also counted [a reset of statistics](bugs/statistics-extension-fails-dynamic-sql-at-a-failover.md), which most databases have.
 
 ## Barriers that are skipped
 

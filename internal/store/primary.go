@@ -123,15 +123,23 @@ func (p *Primary) Connect(ctx context.Context) (*pgx.Conn, error) {
 }
 
 // KeepSlots is Sync. In a managed store it also makes the logical slots of the last primary again, and notes the present ones for the next.
-// Read may have the names of those that a client has just read by SQL.
-func (p *Primary) KeepSlots(ctx context.Context, read ...string) error {
+func (p *Primary) KeepSlots(ctx context.Context) error {
 	if p.Store.External || p.Store.Hosts() < 2 {
 		return Sync(ctx, p.Pool)
 	}
-	_, err := p.Pool.Exec(ctx, `SELECT cleave.keep_slots_of($1)`, read)
+	_, err := p.Pool.Exec(ctx, `SELECT cleave.keep_slots()`)
 	if err == nil {
 		p.slotted.Store(true)
 	}
+	return err
+}
+
+// VouchForSlots has the next primary make those slots again that a router's client has read by SQL. It takes any words that may name them.
+func (p *Primary) VouchForSlots(ctx context.Context, words []string) error {
+	if p.Store.External || p.Store.Hosts() < 2 {
+		return nil
+	}
+	_, err := p.Pool.Exec(ctx, `SELECT cleave.vouch_for_slots($1)`, words)
 	return err
 }
 

@@ -1,7 +1,8 @@
-# A poller never finds its slot empty
+# A poller never found its slot empty
 
-- **Found by:** An outside test.
-- **Showed as:** A job that reads a `test_decoding` slot through a router until it is empty never ends.
-- **Cause:** The router commits a write after each read, and the next read returns that write.
-- **Fix:** Open.
-- **Test:** `test/finds/clients/poller-never-finds-its-slot-empty.py`
+- **Found by:** a tester of the fixes for slots and origins, who was a model.
+- **Showed as:** a job that reads until nothing is left never ended.
+- **Cause:** a fix had the router note the slots after each read, and the next read returned that write.
+- **Fix:** only a slot's first read through a router writes. Each read waits for the standbys by itself.
+- **Cost:** after a failover a poller can get up to a second's events again, as a stream's reader can.
+- **Test:** `test/finds/clients/poller-never-finds-its-slot-empty.py`.

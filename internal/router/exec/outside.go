@@ -15,6 +15,7 @@ import (
 	"cleave/internal/pg/wire"
 	"cleave/internal/router/state"
 	"cleave/internal/router/txn"
+	"cleave/internal/sql/analyze"
 	"cleave/internal/store"
 )
 
@@ -28,8 +29,12 @@ type outside struct {
 }
 
 // noteOutside comes just before a statement is sent.
-func (x *Executor) noteOutside(r *state.Request) {
-	if what := x.Tx.View.Analyzer.Outside(r.Statement, r.Query.Params); what != "" {
+func (x *Executor) noteOutside(p *txn.Participant, r *state.Request) {
+	what := x.Tx.View.Analyzer.Outside(r.Statement, r.Query.Params)
+	if what == "" && r.State.FreeSQL && r.State.ComputesSQL && p.Store.Last().State.Feeds {
+		what = "dynamic SQL that may read a slot"
+	}
+	if what != "" {
 		x.outside = outside{x.outside.count + 1, what}
 	}
 }
@@ -49,7 +54,7 @@ func (x *Executor) readyOutside(r *state.Request, homes []*store.Store) error {
 	if x.HasOrigin() && (r.Commits && r.Alone || r.State.AsksOrigin) && homes[0].Index != 0 {
 		return unsupported.Origin.Errorf("the statement runs in store %s, and the session's replication origin is in the first", homes[0].Name)
 	}
-	if !r.State.UsesSlots && !r.State.ListsSlots {
+	if !r.State.UsesSlots && !r.State.ReadsSlot && !r.State.ListsSlots {
 		return nil
 	}
 	ctx, cancel := context.WithTimeout(x.Tx.Context(), store.HoldLimit)
@@ -69,18 +74,38 @@ func (x *Executor) readyOutside(r *state.Request, homes []*store.Store) error {
 
 var slotName = regexp.MustCompile(`[a-z0-9_]+`)
 
-// keepSlots returns once a failover would keep the slots and origins as a statement has left or seen them.
+// keepSlots returns once a failover would keep the slots and origins as a statement has left or seen them. A read leaves its slot's position
+// to the node's next look, since the next read would return any write that noted it, and none would ever be empty.
 func (x *Executor) keepSlots(r *state.Request) error {
-	if !r.State.UsesSlots || r.RanAt == nil || r.RanAt.Conn() == nil {
+	if !r.State.UsesSlots && !r.State.ReadsSlot || r.RanAt == nil || r.RanAt.Conn() == nil {
 		return nil
 	}
 	ctx, cancel := context.WithTimeout(x.Tx.Context(), store.HoldLimit)
 	defer cancel()
-	words := slotName.FindAllString(r.SQL+" "+string(bytes.Join(r.Query.Params, []byte{' '})), -1)
-	if err := r.RanAt.Conn().Primary.KeepSlots(ctx, words...); err != nil {
+	at := r.RanAt.Conn().Primary
+	var err error
+	if r.State.UsesSlots {
+		err = at.KeepSlots(ctx)
+	}
+	if r.State.ReadsSlot && err == nil {
+		err = at.VouchForSlots(ctx, slotName.FindAllString(r.SQL+" "+string(bytes.Join(r.Query.Params, []byte{' '})), -1))
+	}
+	if err != nil {
 		return cmp.Or(x.Tx.Interruption(), error(sqlstate.Errorf(sqlstate.Retry, "a failover may undo what the statement has done to a slot or an origin: %v", err)))
 	}
 	return nil
+}
+
+// followOrigin asks whether a statement has left the session an origin. After one that fails, it may have.
+func (x *Executor) followOrigin(r *state.Request) error {
+	if !r.State.SetsOrigin || r.RanAt == nil || r.RanAt.Store.Index != 0 || r.Commits || r.Kind == analyze.Declare || r.Portal.MaxRows > 0 {
+		return nil
+	}
+	results, err := x.Tx.Exec(r.RanAt, wire.Text(`SELECT cleave.has_origin($1)`, x.Token()))
+	if err == nil && !state.IsTrue(results[0].Rows[0][0]) {
+		x.ForgetOrigin()
+	}
+	return err
 }
 
 // publishedSQL finds a publication of any of some tables, whose readers may go by a change's origin.

@@ -259,6 +259,9 @@ func (s *Session) DoubtPins() { s.pins.changed = true }
 // HasOrigin says whether the session's connection to the first store may have a replication origin.
 func (s *Session) HasOrigin() bool { return s.pins.origin }
 
+// ForgetOrigin follows that store's word that it has none.
+func (s *Session) ForgetOrigin() { s.pins.origin = false }
+
 // HasTemporary says whether the session has temporary relations in the first store.
 func (s *Session) HasTemporary() bool { return len(s.pins.temporary) > 0 }
 

@@ -79,8 +79,9 @@ var (
 	pythonReachesOut = regexp.MustCompile(`\b(import|open|exec|eval|compile|[GS]D)\b|__`)
 
 	makesSlot = regexp.MustCompile(`^pg_(create|copy)_(logical|physical)_replication_slot$`)
-	// ofSlots matches what uses the slots or the origins, which a next primary must have as the client has left them.
-	ofSlots = regexp.MustCompile(`^pg_(logical_slot_|(create|copy)_logical_replication_slot|drop_replication_slot|replication_slot_advance|` +
+	readsSlot = regexp.MustCompile(`^pg_(logical_slot_|replication_slot_advance)`)
+	// ofSlots matches any other use of the slots or the origins, which a next primary must have as the client has left them.
+	ofSlots = regexp.MustCompile(`^pg_((create|copy)_logical_replication_slot|drop_replication_slot|` +
 		`replication_origin_(advance|create|drop|progress|session_progress)|show_replication_origin_status)`)
 )
 
@@ -121,11 +122,11 @@ func (a *analysis) outsideInCopy(n *pg.CopyStmt) {
 // stateInName takes a built-in function's name, or a word of dynamic SQL.
 func (a *analysis) stateInName(name string) {
 	l := &a.plan.State
-	l.UsesSlots = l.UsesSlots || ofSlots.MatchString(name)
+	l.UsesSlots, l.ReadsSlot = l.UsesSlots || ofSlots.MatchString(name), l.ReadsSlot || readsSlot.MatchString(name)
 	switch name {
 	case "pg_backup_start": // which only the same connection can end
 		l.Stays = true
-	case "pg_replication_origin_session_setup":
+	case "pg_replication_origin_session_setup", "pg_replication_origin_session_reset":
 		l.SetsOrigin, l.Stays = true, true
 	case "pg_replication_origin_session_is_setup": // which a trigger may ask in any store, as long as the answer is no
 		l.AsksOrigin, a.plan.SystemCatalog = true, true
@@ -164,7 +165,7 @@ func (a *analysis) boolean(s scope, n *pg.Node) (value, known bool) {
 // outsiders are the names by which dynamic SQL could come to act outside its transaction.
 type outsiders struct {
 	names map[string]bool // of functions and relations, in lower case
-	added string          // one of those functions that is not built in, if there is any
+	added string          // one of those functions that the application has added, if there is any
 }
 
 func (o outsiders) in(text string) string {
@@ -188,7 +189,7 @@ func (c *Cache) findOutsiders() outsiders {
 			if f.Schema == "cleave" || isOne(f) {
 				continue
 			}
-			if actsOutside(f) && !f.Builtin {
+			if actsOutside(f) && !f.Builtin && !slices.Contains(stateless, f.Extension) { // which only reset statistics, or mend the server
 				o.added = f.Name
 			}
 			if actsOutside(f) || !f.Builtin && f.Language != "c" && (uses(f.Uses) || o.in(f.Source) != "") {

@@ -108,11 +108,24 @@ BEGIN
     PERFORM cleave.hold_slot_reads() WHERE current_setting('wal_level') = 'logical' AND NOT cleave.holds_slot_reads();
 END $$;
 
--- The same after a router's statement, which has those words, and has used a slot. Before version 17 nothing else tells it from a direct reader.
-CREATE FUNCTION cleave.keep_slots_of(words text[]) RETURNS void LANGUAGE sql SET search_path = pg_catalog, pg_temp AS $$
-    SELECT cleave.keep_slots();
-    UPDATE cleave.slots SET routed = true WHERE NOT routed AND name = ANY (words) AND cleave.holds_slot_reads()
-        AND name NOT IN (SELECT slot_name FROM pg_replication_slots WHERE active);
-$$;
+-- Follows a router's statement that has those words, and has read a slot. Before version 17 nothing else tells it from a direct reader.
+-- It writes only the first time.
+CREATE FUNCTION cleave.vouch_for_slots(words text[]) RETURNS void LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
+DECLARE
+    unknown name[] := ARRAY(SELECT slot_name FROM pg_replication_slots WHERE slot_name = ANY (words) AND database = current_database()
+        AND NOT (active OR temporary OR two_phase) AND wal_status <> 'lost' AND slot_name <> 'cleave_keeper' EXCEPT SELECT name FROM cleave.slots WHERE routed);
+BEGIN
+    IF unknown <> '{}' AND cleave.holds_slot_reads() THEN
+        PERFORM cleave.keep_slots();
+        UPDATE cleave.slots SET routed = true WHERE name = ANY (unknown);
+    END IF;
+END $$;
 
-REVOKE ALL ON FUNCTION cleave.note_routed_reader, cleave.is_named_as_standby, cleave.timeline, cleave.keep_slots, cleave.keep_slots_of FROM PUBLIC;
+-- For a role that may set an origin up, and may not ask for it.
+CREATE FUNCTION cleave.has_origin(token text) RETURNS boolean LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
+BEGIN
+    PERFORM cleave.require_token(token);
+    RETURN pg_replication_origin_session_is_setup();
+END $$;
+
+REVOKE ALL ON FUNCTION cleave.note_routed_reader, cleave.is_named_as_standby, cleave.timeline, cleave.keep_slots, cleave.vouch_for_slots FROM PUBLIC;

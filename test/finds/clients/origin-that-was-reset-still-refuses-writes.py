@@ -1,5 +1,4 @@
 #!/usr/bin/python3
-# Expected to fail.
 """A pooled session applies some changes under a replication origin, and calls pg_replication_origin_session_reset. Its later, ordinary writes of a moved table
 that is published still get 0A000, as does a procedure that commits there, although it has no origin. There is no fault. Breaks Q6's list of refusals.
 Cause: PinFor in internal/router/state/pin.go sets pins.origin, and only DISCARD ALL clears it. CONTROL=1 never sets the origin up."""

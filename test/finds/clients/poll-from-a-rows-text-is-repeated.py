@@ -1,5 +1,4 @@
 #!/usr/bin/python3
-# Expected to fail.
 """A job runner executes a statement that it keeps in a row, and that files a slot's changes in a table. While it runs, a cross-store transaction writes its
 table of jobs for the first time. The router runs the call again, and answers that it has succeeded, but the changes are gone. There is no fault. Breaks T1 and F1.
 Cause: outsideInDynamicSQL in internal/sql/analyze/outside.go counts only functions that are not built in, even in a store that has a slot.

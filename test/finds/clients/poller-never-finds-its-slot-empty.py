@@ -1,5 +1,4 @@
 #!/usr/bin/python3
-# Expected to fail.
 """A job reads a test_decoding slot through a router until a read returns nothing, while the application is idle. On one PostgreSQL the second read does.
 Here none does, so the job never ends. There is no fault. Breaks T1.
 Cause: keepSlots in internal/router/exec/outside.go commits a write after each statement on a slot, and the next read returns that write.

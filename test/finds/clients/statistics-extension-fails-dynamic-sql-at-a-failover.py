@@ -1,5 +1,4 @@
 #!/usr/bin/python3
-# Expected to fail.
 """A trigger executes a statement that it keeps in a table of rules. A failover interrupts a lone insert into its table, which a router runs again unseen.
 But once the database has pg_stat_statements, which the trigger never uses, the client gets 40001, and is told to find out whether
 pg_stat_statements_reset has had its effect. Breaks T6 and E10.
