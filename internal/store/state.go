@@ -73,9 +73,10 @@ type State struct {
 	Seeded        bool        `json:"seeded"`
 	Watched       bool        `json:"watched"` // event triggers report its DDL; otherwise coordinators poll for it
 	CanPrepare    bool        `json:"can_prepare"`
-	Feeds         bool        `json:"feeds"`    // it has a publication or a logical slot
-	Release       int         `json:"release"`  // PostgreSQL's, as in server_version_num
-	Defaults      string      `json:"defaults"` // changes with the settings that it has been given from the first store
+	Feeds         bool        `json:"feeds"`     // it has a publication or a logical slot
+	Published     []string    `json:"published"` // the tables that those read, or AllTables
+	Release       int         `json:"release"`   // PostgreSQL's, as in server_version_num
+	Defaults      string      `json:"defaults"`  // changes with the settings that it has been given from the first store
 	Authority     []Authority `json:"authority"`
 	Marks         Marks       `json:"marks"`
 
@@ -101,6 +102,11 @@ type State struct {
 type Altered struct {
 	Version int64             `json:"version"`
 	Tables  map[uint32]string `json:"tables"` // their present names, by OID
+}
+
+// Publishes says whether a feed may read a table, or any if that is AllTables.
+func (s *State) Publishes(table string) bool {
+	return len(s.Published) > 0 && (table == AllTables || s.Published[0] == AllTables || slices.Contains(s.Published, table))
 }
 
 // takeDetails fills in what a store leaves out for one who has that version.

@@ -43,7 +43,7 @@ func (d *Deferral) branchOut(r *state.Request) (shape.Obstacle, error) {
 	switch {
 	case at == nil || !at.Last().State.CanPrepare || d.unpreparable():
 		return shape.ErrReadsOn, err
-	case d.publishes(at, namesOf(r.Writes)):
+	case publishes(at, namesOf(r.Writes)):
 		return shape.ErrPublished, nil
 	case d.has(func(item *deferred) bool { return item.isUpdate() && (item.at == at || d.Tx.HasWritten(item.at)) }):
 		return shape.ErrSameStore, nil
@@ -70,6 +70,12 @@ func (d *Deferral) branchOut(r *state.Request) (shape.Obstacle, error) {
 	}
 	d.keys.Enforcer().Promised = d.isPromised
 	return "", d.awaitDraw(at, draws)
+}
+
+// publishes says whether a feed may read any of a store's tables. It must get their rows in the order of the hot rows, which branches do not keep.
+func publishes(at *store.Store, tables []string) bool {
+	g := at.Last()
+	return g != nil && slices.ContainsFunc(tables, g.State.Publishes)
 }
 
 // refers says whether a statement writes a table that has such a key to a pending statement's table.

@@ -16,7 +16,6 @@ import (
 	"cleave/internal/hot/batch"
 	"cleave/internal/hot/shape"
 	"cleave/internal/pg/auth"
-	"cleave/internal/router/lazy"
 	"cleave/internal/router/state"
 	"cleave/internal/router/view"
 	"cleave/internal/serve"
@@ -50,7 +49,6 @@ type HotRows struct {
 	scarce          sync.Map // its keys are the rows that a session has stopped yielding on
 	lanes           *lru.Cache[laneKey, *rehearsalLane]
 	unbatched       *lru.Cache[string, time.Time] // until when; see learnFromRefusal
-	published       *lru.Cache[publishedKey, *lazy.Value[bool]]
 	containedWrites *lru.Cache[containedKey, *shape.ContainedWrite]
 }
 
@@ -58,7 +56,6 @@ type HotRows struct {
 func NewHotRows(r *state.Shared, pools *pool.Pools, coordinators *rpc.Client) *HotRows {
 	h := &HotRows{Shared: r, entrance: hot.NewEntrance()}
 	h.containedWrites, _ = lru.New[containedKey, *shape.ContainedWrite](maxShapes)
-	h.published, _ = lru.New[publishedKey, *lazy.Value[bool]](maxShapes)
 	h.unbatched, _ = lru.New[string, time.Time](maxShapes)
 	h.lanes, _ = lru.New[laneKey, *rehearsalLane](maxShapes)
 	h.habits, _ = lru.New[string, *hot.Habit](maxShapes)

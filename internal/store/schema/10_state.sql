@@ -90,6 +90,18 @@ CREATE FUNCTION cleave.touch() RETURNS bigint LANGUAGE sql SET search_path = pg_
     UPDATE cleave.meta SET version = version + 1 RETURNING version;
 $$;
 
+-- The tables that a feed may read, with a partition's root in its place, or * for all.
+CREATE FUNCTION cleave.published_tables() RETURNS text[] LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
+BEGIN
+    IF cleave.decodes_all() OR EXISTS (SELECT FROM pg_publication WHERE puballtables) THEN
+        RETURN '{*}';
+    END IF;
+    RETURN ARRAY(SELECT DISTINCT (pg_identify_object('pg_class'::regclass, coalesce(pg_partition_root(rel), rel), 0)).identity FROM (
+        SELECT prrelid FROM pg_publication_rel
+        UNION SELECT c.oid FROM pg_publication_namespace, pg_class c
+            WHERE EXISTS (SELECT FROM pg_publication_namespace) AND relnamespace = pnnspid AND relkind IN ('r', 'p')) listed (rel));
+END $$;
+
 -- The details are left out when the caller has them already.
 CREATE FUNCTION cleave.state(known bigint) RETURNS json LANGUAGE plpgsql STABLE AS $$
 BEGIN
@@ -111,6 +123,7 @@ BEGIN
         'can_prepare', current_setting('max_prepared_transactions') <> '0',
         'feeds', current_setting('wal_level') = 'logical'
             AND (EXISTS (SELECT FROM pg_publication) OR EXISTS (SELECT FROM pg_replication_slots WHERE database = current_database())),
+        'published', CASE WHEN current_setting('wal_level') = 'logical' THEN cleave.published_tables() END,
         'release', current_setting('server_version_num')::int,
         'defaults', (SELECT md5(setconfig::text) FROM pg_db_role_setting WHERE (setdatabase, setrole) = (0, 0) AND NOT m.first),
         'authority', CASE WHEN m.version <> known THEN (

@@ -1,5 +1,4 @@
 #!/usr/bin/python3
-# Expected to fail.
 """A store is down, and has left one commit in doubt in a healthy store. If that store has any publication or logical slot, it then refuses every write:
 also of a table that is not published, and that no cross-store transaction has ever written. Breaks T11.
 Cause: xact.Ordered in internal/commit/xact/marks.go is true of every table of a store with a feed, so each commit passes a barrier, which the commit in doubt fails.
