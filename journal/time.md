@@ -44,7 +44,7 @@ The router spells it out in constants and parameters. A text from a table is see
 | Option | Outcome |
 | --- | --- |
 | A wrapper in `pg_type.typinput`, always | Would let the router forget the words. But only C can report a soft error, so from PostgreSQL 16 it breaks `pg_input_is_valid`, `ON_ERROR` and `JSON_VALUE` for times. |
-| The same, from when stored code first needs it | **Chosen.** A time value then takes 1.3 µs longer to read. The break is [a known issue](../docs/known-issues.md) of those stores alone. |
+| The same, from when stored code first needs it | **Chosen.** A time value then takes 1.3 µs longer to read. The break is [a known issue](../README.md#known-issues) of those stores alone. |
 | Bodies for `textout` and the input functions, which the planner then puts in place of a cast | Tried on 15 and 18, with `cstring` made a base type. It keeps soft errors, and reached views and PL/pgSQL's assignments. But `date_in` has too few arguments to be inlined, arrays and JSON stay out of reach, and every cast from text changed its plan and took 3 µs longer to plan. |
 | Take that store's time | Refused a date read from JSON in each of two stores. |
 

@@ -1,5 +1,5 @@
 #!/usr/bin/python3
-# Expected to fail.
+# Expected to fail, by a race.
 """Two checkouts each update one hot row first, and then book the same seat. The row puts them in line, so in PostgreSQL one commits and the other gets
 23505, and they cannot deadlock. In a sale they do: the row stands still for a second, and one gets 40P01. No fault, and no move. Breaks C2 and C4.
 

@@ -1,5 +1,5 @@
 #!/usr/bin/python3
-# Expected to fail.
+# Expected to fail, by a race.
 """Thirty clients that each send one INSERT with a VALUES list of 240 KiB at the same moment, 7 MB in all, make a router take about 2 GB.
 
 The memory grows with the clients, and no pool or queue bounds it: 200 clients with plain INSERT ... VALUES took over 7 GB, where docs/deploy.md asks for 1 GiB to spare.

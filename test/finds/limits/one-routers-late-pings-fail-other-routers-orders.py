@@ -1,5 +1,5 @@
 #!/usr/bin/python3
-# Expected to fail.
+# Expected to fail, by a race.
 """One router hears nothing from the first coordinator for 0.5 s. An open order on ANOTHER router, which has lost nothing, then gets 40001.
 
 This forces what was seen among many routers with no fault. Just after a flip had backed off, 36 routers were writing their rehearsals again on busy cores.

@@ -1,5 +1,5 @@
 #!/usr/bin/python3
-# Expected to fail.
+# Expected to fail, by a race.
 """An open order that has been shown an id waits over 1 s for one of its router's pooled connections, with no fault and no deadlock.
 Another router's order then passes it, and it gets 40001. The pool has 8 places here, which is the default from 64 routers on.
 
