@@ -40,6 +40,9 @@ A signature would not help there, since the session could read it in one stateme
 The planner puts no body into itself, and simplifies a call's arguments a second time within its body. So a recursive SQL function in an argument brought a bare `setval` there, under every option.
 A planner support function now refuses a call in that place. An aggregate on `setval` is refused when it is made.
 
+An outside test then passed the domain in three ways: a snapshot older than the sequence, an OID stored before its sequence was made, and `ALTER TYPE` under a view's constant.
+So the guard asks the catalog's caches, which no snapshot hides, refuses an OID that names nothing, and nobody has `USAGE` on the domain.
+
 Left: an aggregate that is older than the guard, and a fast-path call in text before the first move.
 
 ## Still open

@@ -1,7 +1,8 @@
-# A member of pg_write_all_data gets past setval's domain
+# A member of `pg_write_all_data` got past `setval`'s domain
 
-- **Found by:** An outside test of recent fixes, run by a model.
-- **Showed as:** A member of `pg_write_all_data` can still set cleave's sequences, such as an epoch, on a direct connection: by plain `setval` under a snapshot that is older than the sequence, by a stored value of `cleave_settable`, or by `ALTER TYPE`.
-- **Cause:** The guard is a domain's check. It passes an OID that its snapshot lacks in `pg_class`, and a value can have the domain's type without passing it.
-- **Fix:** open.
-- **Test:** `test/finds/access/all-data-writer-gets-past-setvals-domain.py`.
+- **Found by** an outside test of [the last fix](all-data-writer-calls-setval-past-its-guard.md), run by a model.
+- **How it showed.** An epoch was set under an old snapshot, by a stored value of the domain, and after `ALTER TYPE`.
+- **Cause.** The guard passed an OID that it did not see in `pg_class`, and a value could get the domain's type without its check.
+- **Fix.** The guard asks `pg_identify_object`, and refuses an unknown OID. Nobody has `USAGE` on the domain, so no column or attribute can have it.
+- **Cost.** None.
+- **Test.** `access/all-data-writer-gets-past-setvals-domain.py`.

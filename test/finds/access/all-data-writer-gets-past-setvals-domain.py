@@ -6,7 +6,6 @@ Cause: the guard is the check of domain cleave_settable (catalogedit/schema/22_s
 a view's constant does after ALTER TYPE. And the check passes an OID that it does not see in pg_class: one that is stored before
 its sequence is made, or one that is newer than the transaction's snapshot.
 """
-# Expected to fail.
 import pathlib
 import sys
 

@@ -58,7 +58,9 @@ BEGIN
             rel regclass := cleave_own_regclassrecv($1);
         BEGIN
             IF cleave_query_text() IS NULL THEN
-                IF (SELECT relkind = 'S' AND relnamespace = to_regnamespace('cleave') AND NOT pg_has_role(session_user, relowner, 'MEMBER') FROM pg_class WHERE oid = rel) THEN
+                IF (SELECT type = 'sequence' AND schema IN ('cleave', '"cleave"') FROM pg_identify_object('pg_class'::regclass, rel, 0))
+                    AND (SELECT pg_has_role(session_user, nspowner, 'MEMBER') FROM pg_namespace WHERE nspname = 'cleave') IS NOT TRUE
+                THEN
                     RAISE insufficient_privilege USING MESSAGE = format('permission denied for sequence %s', rel);
                 END IF;
                 PERFORM cleave_sequence(rel) FROM pg_sequence WHERE seqrelid = rel;
@@ -73,8 +75,8 @@ BEGIN
         BEGIN
             IF pg_catalog.cleave_query_text() IS NULL THEN
                 GET DIAGNOSTICS stack = PG_CONTEXT; -- a deeper call is for a constant, such as the guard's own
-                PERFORM pg_catalog.cleave_sequence(rel) FROM pg_catalog.pg_sequence
-                WHERE seqrelid OPERATOR(pg_catalog.=) rel::pg_catalog.oid AND pg_catalog.strpos(stack, pg_catalog.chr(10)) OPERATOR(pg_catalog.=) 0;
+                PERFORM pg_catalog.cleave_sequence(rel) FROM pg_catalog.pg_identify_object(1259, rel::pg_catalog.oid, 0) -- in pg_class
+                WHERE type OPERATOR(pg_catalog.=) 'sequence' AND pg_catalog.strpos(stack, pg_catalog.chr(10)) OPERATOR(pg_catalog.=) 0;
             END IF;
             RETURN rel;
         END $body$ $ddl$);
@@ -92,9 +94,14 @@ BEGIN
         CREATE OR REPLACE FUNCTION pg_catalog.cleave_own_setval(regclass, bigint, boolean) RETURNS bigint LANGUAGE internal STRICT AS 'setval3_oid';
         CREATE OR REPLACE FUNCTION pg_catalog.cleave_nextval(regclass) RETURNS bigint LANGUAGE internal STRICT AS 'nextval_oid';
         CREATE OR REPLACE FUNCTION pg_catalog.cleave_sequence(regclass) RETURNS regclass LANGUAGE plpgsql STRICT SET search_path = pg_catalog, pg_temp AS $body$
+        DECLARE
+            place text;
         BEGIN
             IF to_regnamespace('cleave') IS NOT NULL AND to_regproc('cleave.admit_setval') IS NOT NULL THEN
-                IF (SELECT relnamespace = to_regnamespace('cleave') AND NOT pg_has_role(relowner, 'USAGE') FROM pg_class WHERE oid = $1) THEN
+                place := (pg_identify_object('pg_class'::regclass, $1, 0)).schema; -- which no old snapshot hides
+                IF place IS NULL THEN
+                    RAISE internal_error USING MESSAGE = format('could not open relation with OID %s', $1::oid);
+                ELSIF place IN ('cleave', '"cleave"') AND (SELECT pg_has_role(nspowner, 'USAGE') FROM pg_namespace WHERE nspname = 'cleave') IS NOT TRUE THEN
                     RAISE insufficient_privilege USING MESSAGE = format('permission denied for sequence %s', $1);
                 END IF;
                 PERFORM cleave.admit_setval($1);
@@ -104,6 +111,9 @@ BEGIN
     PERFORM cleave.add_helpers(format($ddl$
         CREATE DOMAIN pg_catalog.cleave_settable AS regclass CONSTRAINT guard CHECK (VALUE IS NULL OR pg_catalog.cleave_sequence(VALUE) IS NOT NULL);
         ALTER DOMAIN pg_catalog.cleave_settable OWNER TO %I$ddl$, pg_get_userbyid(10))) WHERE to_regtype('cleave_settable') IS NULL;
+    -- With USAGE a role could keep a value, or give one this type by ALTER TYPE. A cast takes none.
+    WITH private AS (UPDATE pg_type SET typacl = ARRAY[makeaclitem(10, 10, 'USAGE', false)] WHERE oid = to_regtype('cleave_settable') AND typacl IS NULL RETURNING oid, typacl)
+    INSERT INTO pg_init_privs SELECT oid, 'pg_type'::regclass, 0, 'i', typacl FROM private;
     PERFORM cleave.add_helpers($ddl$
         CREATE OR REPLACE FUNCTION pg_catalog.cleave_setval(cleave_settable, bigint) RETURNS bigint LANGUAGE internal STRICT AS 'setval_oid';
         CREATE OR REPLACE FUNCTION pg_catalog.cleave_setval(cleave_settable, bigint, boolean) RETURNS bigint LANGUAGE internal STRICT AS 'setval3_oid';
