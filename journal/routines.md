@@ -144,7 +144,7 @@ An outside test found some thirty bugs here, seven of which stored other rows th
 | Only listed types pass. | The catalog marks every type that `cleave.printable` does not vouch for, and whatever holds one. A trigger's column that it never names may have any. | A string type of cleave's own, which no cast could reach, would serve a type with a cast from `varchar`. It would be a base type in every store, for a rare schema. |
 | Events are numbered. | Each has the count of calls so far, and a landmark shows where a run's news begin. | A counter for every event costs two more plans for each. Silencing old `RAISE` statements would skip their arguments' errors. |
 | No handler gets an error of the translation. | Inputs and new answers are read ahead of the function's code, and variables by `cleave.readable_type`. A call that fails to parse after its trial has passed is refused. | Looking for the cause after a failure costs nothing until then, but the store has failed by then unless it has a savepoint. |
-| One store runs the code while it can. | The router decides again before each try is routed. A flip after that repeats the try anyway. | Entering every group first would have a flip wait for long reads, and then fail them. Only a write that cannot be repeated does that. |
+| One store runs the code while it can. | The router decides again before each try is routed. A flip after that repeats the try anyway. | Entering every group first would have a flip wait for long reads, and then fail them. Only a write that cannot be repeated does that, until its statement ends. |
 | One verdict. | `check` calls `Invoked`, `copyOf`, `resultsOf`, `unfit` and `Unsuited`, with a store's descriptions in place of answers. | Rules of its own are what had drifted. |
 
 Serving a role that lacks `USAGE` would need a copy that is a function, since a `DO` block must name each variable's type. So that is refused, and `check` names the role.
@@ -153,7 +153,7 @@ Serving a role that lacks `USAGE` would need a copy that is a function, since a 
 **Wrong guesses.**
 
 - That a move could change nothing for all code. It also puts routers in charge of the keys across its border, and they check those only when the client's statement ends.
-  So code that has a handler, writes such a key's parent or changes its child is still translated from the start of the move.
+  So code that sets off such a key is still translated from the start of the move. [Sparing code that only inserts children](bugs/function-runs-past-a-keys-violation-during-a-move.md) was wrong too.
 - That a call with a parameter means what it did with a variable. `XMLFOREST(v)` takes its element's name from it. The corpus found that, and the rule on parse errors came of it.
 - That `check` rehearsed a join under a cut. It gave none, and so passed a `STABLE` function in one.
 

@@ -85,7 +85,12 @@ func (w *writer) unfoldedRefs(c *call, tree *pg.Node) (refs []*pg.ColumnRef) {
 		}
 		return true
 	})
-	return refs
+	if !slices.ContainsFunc(analyze.Find[*pg.SelectStmt](tree), func(query *pg.SelectStmt) bool { return len(query.GroupClause)+len(query.DistinctClause) > 0 }) {
+		return refs
+	}
+	return slices.DeleteFunc(analyze.Find[*pg.ColumnRef](tree), func(ref *pg.ColumnRef) bool { // an expression must be the same wherever it comes
+		return !slices.ContainsFunc(refs, func(hidden *pg.ColumnRef) bool { return slices.Equal(strs(hidden.Fields), strs(ref.Fields)) })
+	})
 }
 
 // resultName returns the name that a result has from a column or a variable, if any.

@@ -179,7 +179,7 @@ func (w *writer) studyCall(sql string) (*call, *pg.Node, *analyze.Plan) {
 			w.fail("is not VOLATILE, and writes, or has more than one query of tables")
 		}
 	}
-	w.refuseSystemColumns(tree)
+	w.noteSystemColumns(tree)
 	w.collates = w.collates || w.mayCollate(tree)
 	return &call{within: w.block}, tree, plan
 }

@@ -54,6 +54,7 @@ func (w *writer) noteRecord(sql, record string) {
 	if record == "" || err != nil {
 		return
 	}
+	w.fillings = append(w.fillings, filling{record, analyze.Results(tree)})
 	isName := func(m proto.Message) bool {
 		switch n := m.(type) {
 		case *pg.SQLValueFunction:

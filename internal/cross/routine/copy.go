@@ -122,6 +122,7 @@ func (c *Copy) make(cache *analyze.Cache) error {
 		w.declarations.WriteString("cleave_returned record;")
 	}
 	c.body = fmt.Sprintf("<<%s>> DECLARE %s BEGIN %s %s END;", quote(c.function.Name), &w.declarations, markOf(0, proofMark), body)
+	w.refuseSystemColumns()
 	takesName := c.trigger.Table == nil && slices.ContainsFunc(c.inputs, func(input column) bool { return input.sqlType == `"name"` })
 	if c.collates && (takesName || w.keepsName) {
 		w.fail("takes a name, or keeps a text that is made of one in a record, which gives it collation C")
@@ -145,7 +146,7 @@ var triggerVariables = []column{
 }
 
 func (w *writer) declare(c column, given bool) {
-	w.scope[c.name] = variable{sample: "NULL::" + c.sqlType, fired: w.trigger.Table != nil && (c.name == "old" || c.name == "new")}
+	w.scope[c.name] = variable{sample: "NULL::" + c.sqlType}
 	if fmt.Fprintf(&w.declarations, "%s %s", quote(c.name), c.sqlType); given {
 		w.inputs = append(w.inputs, c)
 		fmt.Fprintf(&w.declarations, " := cleave_values[%d]::%s", len(w.inputs), c.sqlType)

@@ -9,6 +9,7 @@ import (
 	"strings"
 
 	pg "github.com/pganalyze/pg_query_go/v6"
+	"google.golang.org/protobuf/proto"
 
 	"cleave/internal/pg/literal"
 	"cleave/internal/pg/sqlstate"
@@ -111,7 +112,7 @@ func (in *Invocation) takeArguments(targets []*pg.Node) (err error) {
 	f := in.copied.function
 	for i, target := range targets {
 		cuts := quirksOf(in.copied.catalog, in.copied.inputs[i].sqlType)&catalog.HasLength != 0
-		if cuts && slices.ContainsFunc(analyze.Find[*pg.RowExpr](target), func(row *pg.RowExpr) bool { return slices.ContainsFunc(row.Args, isComputed) }) {
+		if cuts && hasComputedRow(target.GetResTarget().Val.GetTypeCast().Arg) {
 			return fmt.Errorf("an argument of function %s is a ROW with a computed field, for a type with a length. Cast it", f.Name)
 		}
 	}
@@ -133,6 +134,17 @@ func (in *Invocation) takeArguments(targets []*pg.Node) (err error) {
 		return fmt.Errorf("an argument of function %s uses a table, COLLATE or statement_timestamp", f.Name)
 	}
 	return nil
+}
+
+// hasComputedRow leaves out those that the caller casts itself.
+func hasComputedRow(argument *pg.Node) (found bool) {
+	analyze.Walk(argument, func(m proto.Message) bool {
+		row, _ := m.(*pg.RowExpr)
+		_, cast := m.(*pg.TypeCast)
+		found = found || slices.ContainsFunc(row.GetArgs(), isComputed)
+		return !cast
+	})
+	return found
 }
 
 func isComputed(value *pg.Node) bool {

@@ -30,17 +30,18 @@ type writer struct {
 	ahead   string // the calls that must come ahead of the statement that is being written
 	count   string // what ROW_COUNT is, if the last statement has set that
 
-	declarations strings.Builder     // of the function's own variables
-	outermost    map[string]variable // the scope that the function's name labels
-	keepsName    bool                // see noteRecord
-	returnsLate  bool                // see result
+	declarations  strings.Builder     // of the function's own variables
+	outermost     map[string]variable // the scope that the function's name labels
+	keepsName     bool                // see noteRecord
+	systemColumns []systemColumn
+	fillings      []filling
+	returnsLate   bool // see result
 }
 
 type variable struct {
 	label  bool
 	record bool   // of no named type
 	loop   **call // that has filled it, while nothing else has
-	fired  bool   // it is a trigger's row
 	sample string // an expression of its type, if that is known. A record has a name of its own here; see typing.typeOf.
 }
 
@@ -173,7 +174,9 @@ func (w *writer) rest() string {
 }
 
 func (w *writer) assignment() string {
-	w.refill(w.at)
+	if w.refill(w.at); w.isRecord(w.at) {
+		w.fillings = append(w.fillings, filling{sample: w.recordAt(w.at)})
+	}
 	target := w.until(":", "=")
 	if w.take(":"); strings.Contains(target, "(") {
 		w.fail("calls a function in a subscript")

@@ -65,27 +65,34 @@ func (s *Survey) Statement(st analyze.Statement) (spans bool, _ error) {
 	return true, err
 }
 
-// Function returns what a plain call of a function would be refused for.
+// Function returns what a plain call of a function would be refused for, with or without its defaults.
 func (s *Survey) Function(f *catalog.Function, path []string) error {
 	if _, err := copyOf(s.Cache, f, analyze.Trigger{}, pathIn(f, path)); err != nil {
 		return err
 	}
 	parameters, _, _ := signature(f) // the copy has read it
-	var arguments []string
+	var all, required []string
 	for _, p := range parameters {
 		if isInput(p) {
-			arguments = append(arguments, "NULL")
+			if all = append(all, "NULL"); p.Defexpr == nil {
+				required = all
+			}
 		}
 	}
 	name := quote(f.Schema) + "." + quote(f.Name)
 	if slices.ContainsFunc(s.Cache.Catalog().FunctionsNamed(f.Name), func(other *catalog.Function) bool { return other.Builtin }) && slices.Contains(path, f.Schema) {
 		name = quote(f.Name) // as most callers write it
 	}
-	found, err := s.Cache.Get("SELECT "+name+"("+strings.Join(arguments, ", ")+")", path)
-	if err != nil {
-		return err
+	for _, arguments := range [][]string{all, required} {
+		found, err := s.Cache.Get("SELECT "+name+"("+strings.Join(arguments, ", ")+")", path)
+		if err == nil {
+			err = s.invocation(found[0])
+		}
+		if err != nil {
+			return err
+		}
 	}
-	return s.invocation(found[0])
+	return nil
 }
 
 func (s *Survey) invocation(st analyze.Statement) error {

@@ -33,14 +33,6 @@ func handedMemo(st analyze.Statement) *memo {
 	return st.RoutineMemo.Load().(*memo) //nolint:forcetypeassert // Handed has stored it
 }
 
-// MindsKeys says whether a statement's code could tell that a router checks its keys between stores only at the end, and a store after each of the
-// code's own statements. A move makes such keys, so this code is run a statement at a time although its tables are still in one store.
-func MindsKeys(p *analyze.Plan) bool {
-	return p.Notes && (p.Catches || slices.ContainsFunc(p.Keys, func(key *catalog.ForeignKey) bool {
-		return key.StandIn && (slices.Contains(p.Writes, key.Parent.Root) || changes(p, key.Child.Root, key.ChildColumns))
-	}))
-}
-
 // MayBeTied is false for most statements.
 func MayBeTied(p *analyze.Plan) bool {
 	return p.Kind <= analyze.CopyIn && (len(p.AfterTriggers)+len(p.BeforeTriggers) > 0 || p.Kind == analyze.Select && p.State.Calls)

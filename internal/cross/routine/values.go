@@ -1,6 +1,7 @@
 package routine
 
 import (
+	"cmp"
 	"fmt"
 	"regexp"
 	"slices"
@@ -64,11 +65,33 @@ func (w *writer) passesRows(table *catalog.Relation, tokens []analyze.Token) {
 	}
 }
 
-// refuseSystemColumns is for a trigger's rows, whose text has none.
-func (w *writer) refuseSystemColumns(tree *pg.Node) {
+// A row's text has no system column. So a variable has one only if it is a record, and all that fills it selects that by name.
+
+func (w *writer) noteSystemColumns(tree *pg.Node) {
 	for _, ref := range analyze.Find[*pg.ColumnRef](tree) {
-		if row, name := analyze.SplitName(ref.Fields); w.scope[row].fired && slices.Contains([]string{"ctid", "tableoid", "xmin", "xmax", "cmin", "cmax"}, name) {
-			w.fail("uses the system column %s.%s", row, name)
+		row, name := analyze.SplitName(ref.Fields)
+		if v, known := w.scope[row]; known && !v.label && slices.Contains([]string{"ctid", "tableoid", "xmin", "xmax", "cmin", "cmax"}, name) {
+			w.systemColumns = append(w.systemColumns, systemColumn{row, v.sample, name})
+		}
+	}
+}
+
+type systemColumn struct{ variable, sample, name string }
+
+// filling is a statement's results that go to a record. An assignment has none.
+type filling struct {
+	sample  string
+	results []*pg.Node
+}
+
+func (w *writer) refuseSystemColumns() {
+	for _, c := range w.systemColumns {
+		selects := func(target *pg.Node) bool {
+			return cmp.Or(target.GetResTarget().Name, resultName(target.GetResTarget().Val)) == c.name
+		}
+		fillings := slices.DeleteFunc(slices.Clone(w.fillings), func(f filling) bool { return f.sample != c.sample })
+		if len(fillings) == 0 || slices.ContainsFunc(fillings, func(f filling) bool { return !slices.ContainsFunc(f.results, selects) }) {
+			w.fail("uses the system column %s.%s", c.variable, c.name)
 		}
 	}
 }

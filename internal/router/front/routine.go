@@ -37,7 +37,8 @@ func (s *session) spans(st analyze.Statement) spanning {
 	if !routine.MayBeTied(st.Plan) || s.Tx.View == nil || s.Tx.Failed {
 		return spanning{}
 	}
-	ties, early := routine.TiesOf(s.Tx.View.Analyzer, st), routine.MindsKeys(st.Plan)
+	// From the start of a move a router checks the keys across its border. Code that one store ran would go on past a violation.
+	ties, early := routine.TiesOf(s.Tx.View.Analyzer, st), st.Notes
 	apart := func(tables []*catalog.Relation) bool { return s.apart(tables, early) }
 	return spanning{apart(ties.Function), slices.ContainsFunc(ties.Triggers, apart), slices.ContainsFunc(ties.Before, apart)}
 }

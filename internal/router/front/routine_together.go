@@ -4,10 +4,12 @@ import (
 	"cmp"
 	"errors"
 	"maps"
+	"slices"
 
 	"cleave/internal/cross/routine"
 	"cleave/internal/router/state"
 	"cleave/internal/sql/analyze"
+	"cleave/internal/sql/catalog"
 	"cleave/internal/store/pool"
 )
 
@@ -15,9 +17,11 @@ import (
 
 // runTogether runs such a statement, or dispatches it again.
 func (s *session) runTogether(r *state.Request) (string, error) {
-	sent, outer := *r, s.together
+	sent, outer, guarded := *r, s.together, len(s.guarded)
 	s.together = r
 	tag, err := s.run(r, (*call).choose)
+	s.Tx.LeaveRead(s.guarded[guarded:])
+	s.guarded = s.guarded[:guarded]
 	if s.together = outer; err == nil {
 		s.recordHindrance(sent.Statement)
 	}
@@ -31,16 +35,19 @@ func (s *session) runTogether(r *state.Request) (string, error) {
 	return s.dispatch(r)
 }
 
-// requireTogether comes before each try is routed. If a flip comes later still, the try is repeated. So a flip waits for a write that cannot be.
+// requireTogether comes before each try is routed. If a flip comes later still, the try is repeated. So a flip waits for a write that cannot be,
+// but not for the rest of its transaction.
 func (s *session) requireTogether(r *state.Request) error {
 	if !r.Alone && len(r.Writes) > 0 && !s.executor.Repeatable(r) && routine.MayBeTied(r.Plan) && routine.TiesOf(s.Tx.View.Analyzer, r.Statement).Any() {
 		for _, table := range r.Reads {
-			if s.Tracker.Latest().Place(table.Group).Peer == "" {
+			writes := slices.ContainsFunc(slices.Concat(r.Writes, r.Locks, r.Sequences), func(other *catalog.Relation) bool { return other.Group == table.Group })
+			if writes || s.Tracker.Latest().Place(table.Group).Peer == "" || s.Tx.HasEntered(table.Group) {
 				continue
 			}
 			if _, err := s.Tx.Locate(table, true); err != nil {
 				return err
 			}
+			s.guarded = append(s.guarded, table)
 		}
 	}
 	if s.spans(r.Statement).any() {

@@ -28,6 +28,7 @@ import (
 	"cleave/internal/router/state"
 	"cleave/internal/router/txn"
 	"cleave/internal/sql/analyze"
+	"cleave/internal/sql/catalog"
 )
 
 // session speaks the protocol with one client, and hands its statements to the mechanisms that serve them. Other
@@ -59,7 +60,8 @@ type session struct {
 	afloat  []floating // see routine_order.go
 	landing bool       // one of those is running
 
-	together      *state.Request // the statement that is under way, if one store owns all that its code uses
+	together      *state.Request      // the statement that is under way, if one store owns all that its code uses
+	guarded       []*catalog.Relation // that it only reads, and has entered as a writer
 	suitability   suitability
 	droppedBlocks bool // a statement has failed under savepoints of its stored code, which its stores still have
 }

@@ -5,7 +5,6 @@ flip every call that leaves the default gets 0A000. CONTROL=1 moves nothing.
 Promise: code that spans stores gives one PostgreSQL's answers, or a refusal that `cleave check` names before the move.
 Cause: Survey.Function (cross/routine/survey.go) passes NULL for every parameter, and so never sees a default's collation.
 """
-# Expected to fail.
 import sys
 
 sys.dont_write_bytecode = True

@@ -5,7 +5,6 @@ that transaction lasts, as if it were one of the group's writers. CONTROL=1 send
 Promise: a flip waits only for the group's open writers.
 Cause: requireTogether (router/front/routine_together.go) enters as a writer each moving group that such a statement reads, until the commit.
 """
-# Expected to fail.
 import pathlib
 import subprocess
 import sys

@@ -6,7 +6,6 @@ Promise: a key between stores gives PostgreSQL's error at the same statement.
 Cause: one store now runs such code, and the router checks the key only at the end. MindsKeys (cross/routine/ties.go) does not count
 a later statement's error or notice as a way to tell.
 """
-# Expected to fail.
 import sys
 
 sys.dont_write_bytecode = True

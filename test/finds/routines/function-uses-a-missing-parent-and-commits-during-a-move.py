@@ -7,7 +7,6 @@ Promise: a key between stores gives PostgreSQL's error at the same statement, an
 Cause: one store now runs such code, and the router checks the key only at the end. MindsKeys (cross/routine/ties.go) does not count
 a later read of the parent as a way to tell.
 """
-# Expected to fail.
 import sys
 import time
 from concurrent.futures import ThreadPoolExecutor

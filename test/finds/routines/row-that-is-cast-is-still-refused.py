@@ -5,7 +5,6 @@ also when it is cast. CONTROL=1 passes constants.
 Promise: a function may use several stores if its client could send each of its statements itself.
 Cause: takeArguments (cross/routine/function.go) finds every ROW in the argument, whether or not the client has cast it.
 """
-# Expected to fail.
 import sys
 
 sys.dont_write_bytecode = True

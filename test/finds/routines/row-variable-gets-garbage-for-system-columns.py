@@ -6,7 +6,6 @@ Both are acknowledged, and `check` passes them. CONTROL=1 moves nothing.
 Promise: code that spans stores writes the same rows as one PostgreSQL, or is refused.
 Cause: rows pass as text, and refuseSystemColumns (cross/routine/values.go) looks only at NEW and OLD themselves.
 """
-# Expected to fail.
 import sys
 
 sys.dont_write_bytecode = True

@@ -6,7 +6,6 @@ Promise: code that spans stores gives one PostgreSQL's answers, or a refusal tha
 Cause: unfoldedRefs (cross/routine/bind.go) wraps a parameter only within CASE and COALESCE, so the two expressions no longer match.
 The survey takes the store's 42803 for a store that could not tell (reason, in survey.go).
 """
-# Expected to fail.
 import sys
 
 sys.dont_write_bytecode = True
