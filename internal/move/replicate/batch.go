@@ -256,8 +256,8 @@ func (b *batch) reload(t *table) error {
 
 // mayReload says whether the batch can copy a table itself. Beyond a trifle, that heeds the operator's limit and the target's disk.
 func (b *batch) mayReload(t *table, bytes int64) (bool, error) {
-	total := b.reloaded + bytes
-	if b.loads[t.target.OID] != nil || total > reloadChunks*b.options.chunkBytes || total > trifle && b.throttle.rowsPerSecond() > 0 {
+	total, most := b.reloaded+bytes, reloadChunks*b.options.chunkBytes
+	if b.loads[t.target.OID] != nil || bytes > most || total > trifle && (total > most || b.throttle.rowsPerSecond() > 0) {
 		return false, nil
 	}
 	if total > trifle {

@@ -48,7 +48,8 @@ with cluster("shared,s1", nodes=1, routers=1) as c:
     migration.execute("CREATE UNIQUE INDEX ON users (email); COMMIT")
     db.execute("""UPDATE coupons SET code = upper(code COLLATE "C"); SET LOCAL extra_float_digits = 0; INSERT INTO files VALUES (1, 0.1::float8 + 0.2::float8)""")
     follower = connect(c.primary("s1")["dsn"], options="-c cleave.relay=on")
-    assert until(lambda: answer(follower, "SELECT label FROM files") and not answer(follower, "SELECT 1 FROM coupons WHERE code LIKE 's%'"), 120)
+    assert until(lambda: answer(follower, "SELECT label FROM files"), 120)
+    until(lambda: answer(follower, QUERIES["coupons"]) != answer(db, QUERIES["coupons"]), 10)  # how many it loses is up to a race
     print("the follower has", answer(follower, QUERIES["coupons"]), "coupons")
     expected = {name: answer(db, query) for name, query in QUERIES.items()}
 
