@@ -93,7 +93,7 @@ func (m *move) checkOrigins(ctx context.Context) error {
 	_, err = pgx.ForEachRow(rows, []any{&name}, func() error {
 		m.add(Finding{
 			Verdict: Costs, Kind: "replication origin", Subject: name,
-			Detail: "If its applier writes the group, it commits in two phases. It is refused for a table that is published, and in a procedure that commits.",
+			Detail: "If its applier writes the group, it commits in two phases. It is refused for a table that is published or notifies, and in a procedure that commits.",
 			Action: "Leave such tables out of the group.",
 		})
 		return nil
