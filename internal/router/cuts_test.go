@@ -65,7 +65,7 @@ func TestTransactionsShareCuts(t *testing.T) {
 		for _, store := range []string{"shared", "one", "two"} { // nothing keeps old rows
 			direct := pgtest.Connect(t, c.StoreDSN(store))
 			require.Eventually(t, func() bool {
-				return number(t, direct, `SELECT count(*) FROM pg_stat_activity WHERE state = 'idle in transaction' AND query ILIKE '%snapshot%'`) == 0
+				return number(t, direct, `SELECT count(*) FROM pg_stat_activity WHERE state = 'idle in transaction' AND query ~* 'snapshot|confirm_import'`) == 0
 			}, time.Minute, 10*time.Millisecond)
 		}
 	})
