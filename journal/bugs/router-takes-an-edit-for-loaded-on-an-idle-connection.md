@@ -1,7 +1,8 @@
-# A router takes an edit for loaded on an idle connection
+# A router took an edit of `pg_hba.conf` for loaded
 
-- **Found by:** An outside test of recent fixes, run by a model.
-- **Showed as:** Even if cleave's user is a superuser, a router can go by an edit of an external store's `pg_hba.conf` that follows a reload and is not loaded, and admit an address that the server rejects.
-- **Cause:** `pg_conf_load_time()` is when the pooled backend took the reload, which an idle one does only at its next query.
-- **Fix:** open.
-- **Test:** `test/finds/access/router-takes-an-edit-for-loaded-on-an-idle-connection.py`.
+- **Found by** an outside test of [the last fix](router-admits-by-rules-that-are-not-loaded.md), run by a model.
+- **How it showed.** After a reload and then an edit, it admitted an address that the server rejects, even under a superuser.
+- **Cause.** An idle backend takes a reload at its next query, and `pg_conf_load_time()` gives that time.
+- **Fix.** When a pooled connection tells of a reload, a new one is asked for the server's own time.
+- **Cost.** A login to the first store after each reload.
+- **Test.** `access/router-takes-an-edit-for-loaded-on-an-idle-connection.py`.

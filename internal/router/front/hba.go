@@ -79,8 +79,16 @@ func (r *server) loadedLines(ctx context.Context, db *pgxpool.Pool) (lines, reme
 	} else if reloaded.Before(last.read) {
 		return last.lines, "", nil
 	}
+	fresh, err := pgx.ConnectConfig(ctx, db.Config().ConnConfig) // an idle backend dates a reload by its next query, and a new one as the server does
+	if err != nil {
+		return "", "", err
+	}
+	defer fresh.Close(ctx)
+	if err = fresh.QueryRow(ctx, `SELECT pg_conf_load_time()`).Scan(&reloaded); err != nil || reloaded.Before(last.read) {
+		return last.lines, "", err
+	}
 	if err = db.QueryRow(ctx, hostFileSQL).Scan(&file.lines, &sound); err == nil && superuser {
-		err = db.QueryRow(ctx, editedSQL).Scan(&edited)
+		err = fresh.QueryRow(ctx, editedSQL).Scan(&edited)
 	}
 	remedy = "The file has an error, or has changed since it was loaded. Mend it, and call pg_reload_conf()."
 	switch {

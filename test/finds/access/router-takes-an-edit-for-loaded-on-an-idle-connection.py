@@ -6,7 +6,6 @@ Promise: a router applies the rules that the server has loaded.
 Cause: loadedLines (router/front/hba.go) compares the file's time with pg_conf_load_time(). That is when the pooled backend took the reload,
 which an idle one does only at its next query, and so after the edit.
 """
-# Expected to fail, by a race.
 import pathlib
 import sys
 import time
