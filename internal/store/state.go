@@ -106,7 +106,7 @@ type Altered struct {
 
 // Publishes says whether a feed may read a table, or any if that is AllTables.
 func (s *State) Publishes(table string) bool {
-	return len(s.Published) > 0 && (table == AllTables || s.Published[0] == AllTables || slices.Contains(s.Published, table))
+	return s.Feeds && (table == AllTables || slices.Contains(s.Published, AllTables) || slices.Contains(s.Published, table))
 }
 
 // takeDetails fills in what a store leaves out for one who has that version.

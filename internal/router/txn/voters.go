@@ -83,6 +83,9 @@ func (tx *Tx) NoteUse(p *Participant, plan *analyze.Plan) {
 	if obscure && plan.MayWrite {
 		p.noteUnseenWrite()
 	}
+	if plan.LargeObjects && plan.MayWrite && p.Store.Last().State.Feeds { // a logical message is in no table, and its reader needs it in order
+		p.NoteWrite(store.AllTables)
+	}
 	p.queried, p.obscure = p.queried || TakesSnapshot(plan.Kind), p.obscure || obscure || plan.State.WritesInCast
 	p.rereads = p.rereads || len(plan.Rereads) > 0
 	p.Writer = p.Writer || plan.MayWrite || plan.Notifies

@@ -1,5 +1,4 @@
 #!/usr/bin/python3
-# Expected to fail, by a race.
 """Each transaction sends an event with pg_logical_emit_message, as an outbox with no table does, and then updates one product's row, which has moved.
 The row's lock orders those commits in one PostgreSQL. The first store's feed has the events in another order: a third of them once the row is hot,
 and a tenth with hot_rows.off. There is no fault. Breaks F1, C1 and the contract's clause 6.
