@@ -37,10 +37,10 @@ func (w *writer) mayCollate(tree *pg.Node) (may bool) {
 			plain = plainFunctions.MatchString(name)
 		case *pg.SubLink:
 			plain = n.OperName == nil
-		case *pg.SortBy, *pg.MinMaxExpr, *pg.RangeSubselect, *pg.CommonTableExpr:
+		case *pg.SortBy, *pg.MinMaxExpr, *pg.RangeSubselect, *pg.RangeFunction, *pg.RangeTableFunc, *pg.JsonTable, *pg.CommonTableExpr:
 			plain = false
 		case *pg.SelectStmt:
-			plain = n.SortClause == nil
+			plain = n.SortClause == nil && n.Larg == nil
 		}
 		may = may || !plain && slices.ContainsFunc(analyze.Find[*pg.ColumnRef](m), isText)
 		return !may

@@ -132,7 +132,11 @@ func quirksOf(c *catalog.Catalog, sqlType string) catalog.Quirks {
 	if len(parts) == 0 {
 		return 0
 	}
-	return c.QuirksOf(parts[len(parts)-1])
+	name := parts[len(parts)-1]
+	if !strings.HasSuffix(sqlType, "[]") {
+		return c.QuirksOf(name)
+	}
+	return c.QuirksOf(name) | (c.QuirksOf("_"+name)|c.QuirksOf(name+"[]"))&catalog.Recast // a cast can be the array's own
 }
 
 // schemaOf returns "" for a built-in type.

@@ -5,7 +5,6 @@ and so writes other values. `check` passes it. CONTROL=1 moves nothing.
 Promise: code that spans stores writes the same rows as one PostgreSQL, or is refused.
 Cause: catalog/load.sql marks the array's own name (_tag) as Recast, and quirksOf (cross/routine/values.go) looks up its items' (tag).
 """
-# Expected to fail.
 import sys
 
 sys.dont_write_bytecode = True

@@ -5,7 +5,6 @@ on its way through a function in FROM. So upper() writes another value. CONTROL=
 Promise: code that spans stores writes the same rows as one PostgreSQL, or is refused.
 Cause: mayCollate (cross/routine/collation.go) does not follow a variable through FROM f(v).
 """
-# Expected to fail.
 import sys
 
 sys.dont_write_bytecode = True
