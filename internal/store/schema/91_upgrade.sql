@@ -20,6 +20,9 @@ CREATE FUNCTION cleave.regenerate_capture(rel oid) RETURNS void LANGUAGE plpgsql
 BEGIN
     PERFORM cleave.capture_table(group_id, relation) FROM cleave.captured WHERE relation = rel;
     PERFORM cleave.create_capture(group_id, relation, layout) FROM cleave.captured WHERE relation = rel AND NOT layout ? 'view';
+    PERFORM cleave.renew_conditions(rel, format((SELECT string_agg(definition, '; ') FROM cleave.capture_design(true) WHERE state = 'R'), rel, group_id))
+    FROM cleave.captured WHERE relation = rel AND EXISTS ( -- format 11 took anyone for the relay
+        SELECT FROM pg_trigger WHERE (tgrelid, tgname) = (rel, 'cleave_capture_replica') AND pg_get_triggerdef(oid) !~ 'pg_has_role');
     PERFORM cleave.doubt(relation) FROM cleave.captured WHERE relation = rel; -- an earlier version's bug may have damaged the copy
 END $$;
 

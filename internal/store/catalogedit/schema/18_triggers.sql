@@ -79,6 +79,17 @@ BEGIN
     RETURN added;
 END $$;
 
+-- Gives a table's triggers the conditions of their namesakes among the definitions. They keep their OIDs, so no writer need be shut out.
+CREATE FUNCTION cleave.renew_conditions(rel regclass, definitions text) RETURNS void
+LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp SET enable_seqscan = off SET jit = off AS $$
+BEGIN
+    PERFORM cleave.lock_definition(rel), cleave.hush_capture(true);
+    EXECUTE definitions;
+    UPDATE pg_trigger t SET tgqual = new.tgqual FROM pg_trigger new WHERE new.tgrelid = to_regclass('cleave.mould') AND (t.tgrelid, t.tgname) = (rel, new.tgname);
+    UPDATE pg_class SET relhastriggers = true WHERE oid = rel;
+    PERFORM cleave.remove_triggers(ARRAY(SELECT oid FROM pg_trigger WHERE tgrelid = to_regclass('cleave.mould'))), cleave.hush_capture(false);
+END $$;
+
 -- Sets pg_trigger.tgenabled. It is the write to pg_class that makes every backend read the table's triggers again.
 CREATE FUNCTION cleave.switch_triggers(triggers oid[], state "char") RETURNS void
 LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp SET enable_seqscan = off SET jit = off AS $$
@@ -104,4 +115,4 @@ BEGIN
     END IF;
 END $$;
 
-REVOKE ALL ON FUNCTION cleave.lock_definition, cleave.shape_mould, cleave.add_triggers, cleave.switch_triggers, cleave.remove_triggers FROM PUBLIC;
+REVOKE ALL ON FUNCTION cleave.lock_definition, cleave.shape_mould, cleave.add_triggers, cleave.renew_conditions, cleave.switch_triggers, cleave.remove_triggers FROM PUBLIC;
