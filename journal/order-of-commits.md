@@ -31,8 +31,9 @@ The designs below were judged by the writes that they fail. But a write that is 
 | A lone write that took under 25 ms last time, or has a list of keys | It runs between two listings in its own flight. If one of those participants is decided, it starts over on a cut. | Two queries, and no round trip |
 | Any other lone write, or one that draws ids | It is bound, and begins on a cut that lasts until its backend shows a snapshot. So a long one runs once. | A cut |
 
-A slow cut gives way to listings, and the reverse, for 20 tries. At `REPEATABLE READ` a lone write is given a checked snapshot beforehand, as a query is.
-One that cannot be repeated always begins on a cut, and gets `40001` if that does not hold: it has dynamic SQL or changes its session, or its session is pinned to its connection.
+A slow cut gives way to listings, and the reverse, for 20 tries and at least 10 s. At `REPEATABLE READ` a lone write is given a checked snapshot beforehand, as a query is.
+One that had better not be repeated always begins on a cut: it has dynamic SQL or changes its session, or its session is pinned to its connection.
+If it loses that cut it runs again where it would after a failover, and otherwise gets `40001`. We first failed it at once, and a parent's delete then met that on busy cores.
 `TestWriteOrListOfKeysShowsNoCommitWithoutAnEarlierOne` forces the race for each.
 
 ### One verdict

@@ -15,7 +15,7 @@ import (
 type orderCheck int
 
 const (
-	onCut          orderCheck = iota // it begins on a cut, and fails if that does not hold, which is right for any write
+	onCut          orderCheck = iota // it begins on a cut, which is right for any write
 	byStartingOver                   // it is judged after its run, and may run again
 	atBind                           // its snapshot is taken, and taken again, before it runs
 	byKeys                           // it locks a list of keys, and needs atBind only if it misses one

@@ -13,6 +13,7 @@ import (
 	"cleave/internal/router/state"
 	"cleave/internal/router/strategy"
 	"cleave/internal/router/txn"
+	"cleave/internal/store"
 )
 
 // A write takes its snapshot as it runs, so that can be judged only afterwards. One that begins a transaction can mostly start over.
@@ -55,13 +56,15 @@ func (x *Executor) lockAllKeys(p *txn.Participant, r *state.Request, keys int) (
 
 func holdBack() (bool, error) { return false, nil }
 
-// writeInOrder fails with txn.ErrOutOfOrder, and nothing sent, if the write is to start over.
+// writeInOrder fails with txn.ErrOutOfOrder, and nothing sent, if the write is to start over. One that had better not waits longer for
+// its cut. If it loses that all the same, it runs again only where it would after a failover.
 func (x *Executor) writeInOrder(p *txn.Participant, r *state.Request, tables []string, keys int, mayStartOver bool) (tag string, err error) {
 	record, order := x.recordOf(r.Statement), &r.Order
 	if order.Tries++; order.Tries == 1 { // one that draws ids would leave a gap
-		order.OnCut = keys == 0 && (!record.quick.Load() || len(r.Sequences) > 0) || x.Off.Has(shortcut.ListedWrites)
+		order.First = time.Now()
+		order.OnCut = !mayStartOver || keys == 0 && (!record.quick.Load() || len(r.Sequences) > 0) || x.Off.Has(shortcut.ListedWrites)
 	}
-	order.OnCut, order.Once = order.OnCut || !mayStartOver, !mayStartOver
+	order.Patient = !mayStartOver
 	order.Listing, order.Confirm, order.Judged, r.InOrder = state.Listing{Twice: true}, nil, true, tables
 	defer func() { order.Judged, r.InOrder = false, nil }()
 	err = x.Out.Provided(holdBack, func() (bool, error) {
@@ -77,7 +80,7 @@ func (x *Executor) writeInOrder(p *txn.Participant, r *state.Request, tables []s
 	if !errors.Is(err, txn.ErrOutOfOrder) {
 		return tag, err
 	}
-	if order.OnCut = !order.OnCut; order.Once || order.Tries >= txn.MostWriteTries {
+	if order.OnCut = !order.OnCut; r.SessionLock || order.Tries >= txn.MostWriteTries && time.Since(order.First) > store.HoldLimit {
 		return "", txn.ErrNoOrder
 	}
 	return "", cmp.Or(x.confirmHarmless(p, r), err)
@@ -102,7 +105,7 @@ func (x *Executor) queueWriteInOrder(p *txn.Participant, r *state.Request) (err 
 			return err
 		}
 		order.Confirm, err = x.Tx.CutUntilSnapshot(p, r.InOrder)
-		for tries := 1; order.Once && errors.Is(err, txn.ErrOutOfOrder) && tries < txn.MostWriteTries/2; tries++ { // nothing has run
+		for tries := 1; order.Patient && errors.Is(err, txn.ErrOutOfOrder) && tries < txn.MostWriteTries/2; tries++ { // nothing has run
 			order.Confirm, err = x.Tx.CutUntilSnapshot(p, r.InOrder)
 		}
 	}

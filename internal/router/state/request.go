@@ -151,9 +151,10 @@ type Listing struct {
 // WriteOrder is how a write that is a whole transaction gets a snapshot that shows commits in order.
 type WriteOrder struct {
 	Judged  bool // the statement that is running is such a write
-	Once    bool // it cannot start over
+	Patient bool // it had better not start over
 	Tries   int
-	OnCut   bool // this one begins on a cut, and not between listings
+	First   time.Time // when they began
+	OnCut   bool      // this one begins on a cut, and not between listings
 	Began   time.Time
 	Listing Listing
 	Confirm func() bool // follows the run, and says whether its cut has held
