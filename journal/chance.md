@@ -31,6 +31,26 @@ Five that are not marked as judging time have a limit of 2 or 5 s: `hot/guest-in
 `core/join-fails-beside-long-procedure`, `sql/joins-sleeper-takes-another-sessions-connection` and `sale/writes-wait-for-a-slow-catalog`.
 They were left, since the tests that have cores to themselves already take most of a run.
 
+## What an outside study changed
+
+It traced the six tests that had failed in CI, whose logs were gone, so each cause is inferred. A second model accepted only parts of its patches.
+
+| What | Change |
+| --- | --- |
+| `TestMovesBetweenMajorVersions` fell 10 s behind. New times had taken it from eight cores to four. | It has eight whatever its times say. `note_altered` is no longer compiled under the table's lock. Four slow cores are an expected failure. |
+| `TestAnyTableArrivesByteForByteWhenConfined` waited for an idle copy. | [A bug of the product](bugs/copy-rests-nine-times-as-long-as-it-was-held-up.md) |
+| The look for a primary, above, waited 30 s, and so would have passed an outage unseen. | It looks again for 6 s, and only while a node does not answer. A fault that meets no process raises. |
+| 89 scripts never confirmed that their table had become hot. | `heat` does, by the router's counters. All 146 that ran then passed, so none had been testing nothing on that run. |
+| Nine scripts judged time on shared cores. | They are marked. |
+| Three tests took half of their limit. | They are seven, with the same seeds. |
+| A failure's reason stood before the line that reports quote from. | It follows that line, with the members' logs, and its cores' idle and stolen shares. |
+| A stalled disk failed commands. | [A bug of the product](bugs/stalled-disk-is-taken-for-lost-control-members.md) |
+| A stalled disk failed logins with "this router is cut off". | **Not reproduced.** With the data and the logs frozen for 3, 15 and 30 s, logins waited, and after 15 s got "has no primary". It takes servers that accept a connection and do not answer, which a router cannot tell from a proxy that passes nothing on. A supervisor could say which. |
+
+`TestGuestLeavesAtItsDecisionAndStillShowsFirst` hung on busy cores, since its trap can catch the order's commit in place of the guest's. That happened in one of eight more runs. It now sets the race up again.
+
+The six tests have not had ten runs each with time withheld, and the single failures in [unexplained](unexplained.md) were not traced further.
+
 ## Repeated runs
 
 311 scripts and 13 Go tests ran 595 times in all, two at a time, on twelve cores that other work kept saturated. None failed.

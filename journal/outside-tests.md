@@ -137,3 +137,35 @@ These are left, and have no script:
   It needs holders that are far behind. It was not timed.
 
 **Every pass found new bugs, so more are to be expected.** No record of 500 faults has been made after the last fix. Nobody has tried monotonic clocks that drift.
+
+## The tests of d156896f, and of its fixes
+
+Outside tests of d156896f left 104 scripts. Seven already passed on the work that followed it. Three testers then had 35-55 minutes on that work, and three more had 30 on the fixes. All were models.
+
+| Part | Losses and holes | Wrong answers | Hangs and outages | Other | Not in the code before |
+| --- | --- | --- | --- | --- | --- |
+| The core | 0 | 2 | 2 | 0 | 3 |
+| Clients | 0 | 0 | 2 | 4 | 0 |
+| The operator's tools | 2 | 0 | 5 | 1 | 7 |
+| The fixes to moves and backups | 3 | 0 | 2 | 1 | 5 |
+| The fixes to spanning code and access | 5 | 2 | 2 | 2 | 6 |
+| The fixes to failover, feeds and order | 1 | 1 | 2 | 3 | 5 |
+
+So the fixes caused 16 of the second three's 24 finds, and no part had run dry. The repairs of those 24 have had no tester.
+
+A record of 222 faults, 102 flips and 321,000 operations, on PostgreSQL 15 and 18, broke none of P1-P4, P6 and P7 for routed clients. Its checker caught seven planted faults. It came before most of the fixes, and two later ones had only 19 faults.
+Their cores were saturated, so they say little of P5. These were seen once, and have no script:
+
+- A transaction lost a row lock with its connection, and read another store's later writes before it got `40001`.
+- In mid-upgrade, two orders on an old router took 68 s. Two flips did not end in 120 s under overlapping faults.
+- On four cores, checkouts stood still for 2,987 ms after a router's pause, and for 1,452 with the code from before the fixes. Each ran once.
+- By reading: a timeout during a slot read's second wait may consume its changes. `create_slot = false` inside a function drops a carried position. A repeated restore may refuse an external store.
+
+**The sale day** through `--pool` at 2,500 orders a second, on 32 cores of an AMD EPYC, alternated with d156896f, failed no transaction:
+
+| Code | p99 of orders, ms | Worst, ms |
+| --- | --- | --- |
+| d156896f | 254, 478, 109 | 578, 820, 251 |
+| adb145dd, with most of the fixes | 157, 131, 93 | 333, 318, 291 |
+
+The host withheld the most from d156896f's second run. The later code also has the shorter stays of holders, so this shows only that the fixes have not eaten that gain.
