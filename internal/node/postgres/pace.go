@@ -89,9 +89,11 @@ func wantsCPU(pid int) bool {
 // drags says whether a primary's heartbeats are slow.
 func (s State) drags() bool { return s.Committed && time.Since(s.brisk) > probeAfter }
 
-// Slow says whether the machine has lately been short of CPU, paused or, for a standby, slow to flush.
+// Slow says whether the machine has lately been short of CPU, paused or, for a standby, slow to flush. A lame standby gets no chance to
+// flush while its primary makes a segment, which takes several flushes, so it counts as slow until it has shown otherwise.
 func (s State) Slow() bool {
-	return time.Since(s.paced) > slowTurn || time.Since(s.slowed) < timing.StuckLimit || s.Standby && time.Since(s.flush.long) < 2*timing.StuckLimit
+	return time.Since(s.paced) > slowTurn || time.Since(s.slowed) < timing.StuckLimit ||
+		s.Standby && (time.Since(s.flush.long) < 2*timing.StuckLimit || s.lameness.inARow > 1)
 }
 
 // SlowDisk says whether a flush has lately spanned two readings.

@@ -1,6 +1,7 @@
 #!/usr/bin/python3
+# Expected to fail, by a race.
 # Judges time.
-"""A store goes on serving while each of its nodes takes 400 ms for an fsync."""
+"""A store goes on serving while each of its nodes takes 400 ms for an fsync. It waits for 5-7 s if its log comes to the end of a segment meanwhile."""
 import os
 import pathlib
 import runpy
