@@ -102,10 +102,23 @@ func (c *Client) Close() {
 	}
 }
 
-// Ping succeeds while a majority of the members works.
+// Ping succeeds while a majority of the members works. A check of readiness has time for one attempt only, and a member that has just
+// joined can leave its clients waiting for seconds, so it soon asks all the others too.
 func (c *Client) Ping(ctx context.Context) error {
-	_, err := c.get(ctx, root, clientv3.WithCountOnly())
-	return err
+	asking, cancel := context.WithCancelCause(ctx)
+	defer cancel(nil)
+	answered := errors.New("another member has answered")
+	for _, member := range c.members {
+		defer time.AfterFunc(attemptTimeout/4, func() {
+			if _, err := member.Get(clientv3.WithRequireLeader(asking), root, clientv3.WithCountOnly()); err == nil {
+				cancel(answered)
+			}
+		}).Stop()
+	}
+	if _, err := c.get(asking, root, clientv3.WithCountOnly()); !errors.Is(context.Cause(asking), answered) {
+		return err
+	}
+	return nil
 }
 
 // do tries call at one member after another until it succeeds. Call must be safe to repeat.

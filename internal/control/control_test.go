@@ -2,6 +2,8 @@ package control_test
 
 import (
 	"context"
+	"net"
+	"slices"
 	"strings"
 	"sync"
 	"testing"
@@ -176,4 +178,17 @@ func TestAnUnreadableRecordHidesNoOther(t *testing.T) {
 	require.Equal(t, watched, listed)
 	require.ErrorContains(t, err, "jobs/a has format 2")
 	require.ErrorContains(t, err, "jobs/b: json")
+}
+
+// A member that has just joined accepts connections before it answers them. There are so many here that asking in turn would take too long.
+func TestPingDoesNotWaitForASilentMember(t *testing.T) {
+	c, _ := start(t)
+	silent, err := net.Listen("tcp", "127.0.0.1:0")
+	require.NoError(t, err)
+	defer silent.Close()
+	c.Control = append(slices.Repeat([]config.Control{{Addr: silent.Addr().String()}}, 30), c.Control...)
+	client, err := control.Open(c)
+	require.NoError(t, err)
+	defer client.Close()
+	require.NoError(t, client.Ping(t.Context()))
 }
