@@ -161,11 +161,16 @@ Their cores were saturated, so they say little of P5. These were seen once, and 
 - On four cores, checkouts stood still for 2,987 ms after a router's pause, and for 1,452 with the code from before the fixes. Each ran once.
 - By reading: a timeout during a slot read's second wait may consume its changes. `create_slot = false` inside a function drops a carried position. A repeated restore may refuse an external store.
 
-**The sale day** through `--pool` at 2,500 orders a second, on 32 cores of an AMD EPYC, alternated with d156896f, failed no transaction:
+**What the fixes cost.** The sale day ran through `--pool` on 32 cores of an AMD EPYC, alternated with d156896f. No run failed a transaction. These are the orders' p99, in ms.
 
-| Code | p99 of orders, ms | Worst, ms |
+| Day | d156896f | In turn with it |
 | --- | --- | --- |
-| d156896f | 254, 478, 109 | 578, 820, 251 |
-| adb145dd, with most of the fixes | 157, 131, 93 | 333, 318, 291 |
+| 2,500 a second | 254, 478, 109 | adb145dd, with most of the fixes: 157, 131, 93 |
+| The same | 201, 311, 106 | 827ccf7d, with all: 100, 88, 120 |
+| 300 a second, half of which lock | 280, 652, 240 | 827ccf7d: 129, 170, 113 |
 
-The host withheld the most from d156896f's second run. The later code also has the shorter stays of holders, so this shows only that the fixes have not eaten that gain.
+The host withheld the most from d156896f's second run each time. The later code also has the shorter stays of holders, so this shows only that the fixes have not eaten that gain. Ordinary transactions, joins and an unsplit store were not timed.
+
+A last reading, after the code was frozen, found that [a write which has lost its cut](order-of-commits.md#lone-writes-and-lists-of-keys) starts over even if it has called `setval`. `writeInOrder` should stop that as it does a session's lock.
+It also found the tests of [a slow store](bugs/slow-store-stalls-at-a-segments-end.md) less strict: no script now fails for a needless failover at a segment's end.
+And `order-that-waits-for-a-connection-is-passed` and `checkouts-of-one-row-deadlock-over-a-key` force their steps well enough to do without the mark "by a race".
