@@ -49,6 +49,13 @@ It traced the six tests that had failed in CI, whose logs were gone, so each cau
 
 `TestGuestLeavesAtItsDecisionAndStillShowsFirst` hung on busy cores, since its trap can catch the order's commit in place of the guest's. That happened in one of eight more runs. It now sets the race up again.
 
+Each full run since was from a fresh clone.
+
+| Commit | Minutes | Failed, of about 2,100 | Causes |
+| --- | --- | --- | --- |
+| 5c52aa01 | 31, partly beside other work | 4 | A write that had lost its cut got `40001` at once (inferred). An upgrade left a trigger's old condition, and [a control member was not ready](bugs/control-member-is-not-ready-beside-one-that-has-just-joined.md). [A slow store stalled](bugs/slow-store-stalls-at-a-segments-end.md). The README lacked new finds. |
+| 827ccf7d | 29 | 1 | [A woken router took stores for down](bugs/woken-router-takes-stores-for-down.md). |
+
 The six tests have not had ten runs each with time withheld, and the single failures in [unexplained](unexplained.md) were not traced further.
 
 ## Repeated runs

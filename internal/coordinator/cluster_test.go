@@ -194,6 +194,23 @@ func TestRouterPausedInACutStopsNoCommit(t *testing.T) {
 	require.Equal(t, []int{1, 1, 1}, read(t, reader, 1, ""))
 }
 
+// Its leases have run out, and it is yet to renew them when it gives up the cut that it has shared.
+func TestRouterThatWakesInACutTakesNoStoreForDown(t *testing.T) {
+	c := split(t, 1)
+	reader, writer := c.Connect(0), c.Connect(1)
+	for range 4 {
+		change(t, writer, "n = n + 1", 1, tables...)
+		require.NoError(t, run(writer, "COMMIT"))
+		require.NoError(t, run(reader, "TABLE shared", "TABLE orders", "TABLE billing"))
+		trap := c.Arm("cut/closed", clustertest.Pause)
+		frozen := xacttest.Go(func() error { return run(reader, "BEGIN ISOLATION LEVEL REPEATABLE READ", "TABLE shared", "COMMIT") })
+		router := trap.Wait()
+		time.Sleep(1500 * time.Millisecond)
+		c.Resume(router)
+		require.NoError(t, <-frozen)
+	}
+}
+
 func TestTransactionsCommandExplainsWhatIsInDoubt(t *testing.T) {
 	c := split(t, 1)
 	require.Contains(t, c.Run("transactions"), "No transaction is in doubt")

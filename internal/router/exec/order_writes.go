@@ -80,7 +80,7 @@ func (x *Executor) writeInOrder(p *txn.Participant, r *state.Request, tables []s
 	if !errors.Is(err, txn.ErrOutOfOrder) {
 		return tag, err
 	}
-	if order.OnCut = !order.OnCut; r.SessionLock || order.Tries >= txn.MostWriteTries && time.Since(order.First) > store.HoldLimit {
+	if order.OnCut = !order.OnCut; r.SessionLock || r.State.SetsSequences || order.Tries >= txn.MostWriteTries && time.Since(order.First) > store.HoldLimit {
 		return "", txn.ErrNoOrder
 	}
 	return "", cmp.Or(x.confirmHarmless(p, r), err)

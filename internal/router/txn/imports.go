@@ -84,6 +84,9 @@ func (tx *Tx) shareCut(owners []*store.Store) error {
 		}
 	}
 	moment, err := tx.awaitMomentOf(up)
+	if errors.Is(err, errNotShared) {
+		tx.awaitLeases(up)
+	}
 	if err != nil {
 		return err
 	}
@@ -147,6 +150,16 @@ func (tx *Tx) awaitMomentOf(stores []*store.Store) (*cut.Moment, error) {
 		return nil, errNotShared
 	}
 	return moment, err
+}
+
+// awaitLeases comes before the transaction takes a cut of its own, which leaves out each store that has no lease. Those may have run out only
+// because this router has stood still.
+func (tx *Tx) awaitLeases(stores []*store.Store) {
+	ctx, cancel := context.WithTimeout(tx.ctx, 2*store.Lease)
+	defer cancel()
+	for _, at := range stores {
+		_ = at.AwaitUnlessDown(ctx) // it is then left out
+	}
 }
 
 func isDown(at *store.Store) bool {
