@@ -72,11 +72,12 @@ var tableCases = map[string]tableCase{
 		`INSERT INTO a SELECT generate_series(1, 12000); INSERT INTO b SELECT 'k' || i FROM generate_series(1, 12000) i`,
 		[]string{`UPDATE a SET k = k * 1.0`, `UPDATE b SET k = CASE WHEN k::text = lower(k) THEN upper(k) ELSE lower(k) END`},
 	},
+	// With deduplication, amcheck can fail c on one PostgreSQL too: experiments/limits/padded_keys_fail_amcheck.py.
 	"keys whose index has an equality of its own": {
 		`CREATE COLLATION folded (provider = icu, locale = 'und-u-ks-level2', deterministic = false);
 			CREATE TABLE a (k text NOT NULL, n int); CREATE UNIQUE INDEX ON a (k COLLATE folded);
 			CREATE TABLE b (k text COLLATE folded NOT NULL, n int); CREATE UNIQUE INDEX ON b (k COLLATE "C");
-			CREATE TABLE c (k text NOT NULL, n int); CREATE UNIQUE INDEX ON c (k bpchar_ops);
+			CREATE TABLE c (k text NOT NULL, n int); CREATE UNIQUE INDEX ON c (k bpchar_ops) WITH (deduplicate_items = off);
 			CREATE TABLE d (k text NOT NULL, n int); CREATE UNIQUE INDEX ON d (k COLLATE "POSIX" text_pattern_ops)`,
 		`INSERT INTO a SELECT 'k' || i, i FROM generate_series(1, 3000) i; INSERT INTO b TABLE a; INSERT INTO c TABLE a; INSERT INTO d TABLE a`,
 		[]string{

@@ -31,6 +31,7 @@ KEYS = [  # the column, what its unique index has, its value in row n, and a cha
     ("interval", "k", "n * interval '24:00'", "justify_hours(k)"), ("jsonb", "k", "to_jsonb(n)", "to_jsonb(k::numeric * 1.0)"),
     ("tsquery", "k", "('a & (b & k' || n || ')')::tsquery", "k && 'c'"), ("bytea", "n, k", "int4send(n)", "k || '\\x00'"), ("text", None, "'k' || n % 9", FLIP_CASE),
 ]
+OPTIONS = {"k bpchar_ops": "WITH (deduplicate_items = off)"}  # or amcheck can fail it on one PostgreSQL too: experiments/limits/padded_keys_fail_amcheck.py
 GENERATED = ["f::text", "md5(b::text)", "textin(float8out(f))", "quote_ident(s)", "(f * 2)::numeric::text", "upper(s)"]
 SETTINGS = ["extra_float_digits = -5", "bytea_output = escape", "quote_all_identifiers = on", "DateStyle = 'SQL, DMY'", "TimeZone = 'Asia/Kolkata'",
             "IntervalStyle = sql_standard", "array_nulls = off", "xmloption = document"]
@@ -64,7 +65,7 @@ def create_tables() -> None:
     for name, t in tables.items():
         both(f"""CREATE TABLE {name} (k {t["key"]} NOT NULL, n int NOT NULL, f float8, b bytea, s text, tag varchar(20),
                 made text GENERATED ALWAYS AS ({rng.choice(GENERATED)}) STORED {"".join(f", {c} {kind}" for c, (kind, _) in t["columns"].items())});
-            CREATE INDEX {name}_tag ON {name} (tag); {f"CREATE UNIQUE INDEX {name}_key ON {name} ({t['index']})" if t["index"] else ""};
+            CREATE INDEX {name}_tag ON {name} (tag); {f"CREATE UNIQUE INDEX {name}_key ON {name} ({t['index']}) {OPTIONS.get(t['index'], '')}" if t["index"] else ""};
             INSERT INTO {name} SELECT {t["value"]}, n, n / 7.0::float8, 'abc', 's' || n, 't' || n FROM generate_series(1, {ROWS}) n""")
         fill(name, "true")
 
