@@ -171,6 +171,6 @@ Their cores were saturated, so they say little of P5. These were seen once, and 
 
 The host withheld the most from d156896f's second run each time. The later code also has the shorter stays of holders, so this shows only that the fixes have not eaten that gain. Ordinary transactions, joins and an unsplit store were not timed.
 
-A last reading found that [a write which has lost its cut](order-of-commits.md#lone-writes-and-lists-of-keys) started over even if it had called `setval`. It now gets `40001`, which no test forces.
+A last reading found that [a write which has lost its cut](order-of-commits.md#lone-writes-and-lists-of-keys) started over even if it had called `setval`. It now gets `40001`: `TestWriteThatLosesItsCutSetsItsSequenceOnce` ends its gate's backend, and fails three runs of three without the fix.
 It also found the tests of [a slow store](bugs/slow-store-stalls-at-a-segments-end.md) less strict: no script now fails for a needless failover at a segment's end.
 And `order-that-waits-for-a-connection-is-passed` and `checkouts-of-one-row-deadlock-over-a-key` force their steps well enough to do without the mark "by a race".

@@ -140,6 +140,21 @@ func TestWriteOrListOfKeysShowsNoCommitWithoutAnEarlierOne(t *testing.T) {
 	require.Equal(t, rows+1, number(t, reader, `WITH marked AS (UPDATE keyed SET mark = 2 RETURNING n) SELECT count(*) FROM marked`))
 }
 
+func TestWriteThatLosesItsCutSetsItsSequenceOnce(t *testing.T) {
+	w := startWindows(t, 1, 8)
+	client, direct := w.Connect(1), pgtest.Connect(t, w.StoreDSN("shared"))
+	runAll(t, w.writer, `CREATE SEQUENCE runs`, `INSERT INTO seen SELECT 1 FROM pg_notify('decider', ''); INSERT INTO crossed VALUES (1)`)
+	require.Equal(t, 1, number(t, client, `SELECT last_value FROM runs, crossed LIMIT 1`))
+	trap := w.Arm("cut/closed", clustertest.Wait)
+	done := start(client, `INSERT INTO plain SELECT setval('runs', (SELECT last_value + 1 FROM runs)) FROM crossed WHERE n > 0`)
+	trap.Wait()
+	runAll(t, direct, `SELECT pg_terminate_backend(pid) FROM pg_locks WHERE relation = 'cleave.gate'::regclass AND mode = 'ShareLock'`)
+	if err := trap.Release(done); err != nil {
+		require.Equal(t, sqlstate.Retry, sqlstate.Of(err), err)
+	}
+	require.LessOrEqual(t, number(t, w.writer, `SELECT last_value FROM runs`), 2)
+}
+
 // The first commit's router stops before it can stamp it. The listener's hears of both at once.
 func TestNotificationFollowsThatOfACommitWhichItsSenderHasSeen(t *testing.T) {
 	t.Parallel()
