@@ -36,7 +36,12 @@ type mend struct {
 	// An heir whose columns pg_dump would put in another order has, for a moment, a first parent with the true one.
 	Heir, Parents    string
 	Shape, MakeShape string // that parent's name, and the statements that create it
+
+	NotNull []string // the columns that it only inherits, if they are NOT NULL in a server before 18
 }
+
+// edits says whether the entry's own text is changed.
+func (m mend) edits() bool { return m.Shape != "" || m.NotNull != nil }
 
 const foreignKeys = "foreign keys"
 
@@ -104,8 +109,23 @@ func readMends(ctx context.Context, conn *pgx.Conn) (map[object]mend, error) {
 	rows, _ := conn.Query(ctx, mendsSQL)
 	_, err := pgx.ForEachRow(rows, []any{&o.Class, &o.OID, &m.Own, &m.Siblings, &m.Path, &m.Heir, &m.Parents, &m.Shape, &m.MakeShape, &m.Method, &m.Passes},
 		func() error { mends[o] = m; return nil })
+	if err != nil {
+		return nil, err
+	}
+	var heir string
+	var columns []string
+	rows, _ = conn.Query(ctx, notNullSQL)
+	_, err = pgx.ForEachRow(rows, []any{&o.Class, &o.OID, &heir, &columns}, func() error {
+		m := mends[o]
+		m.Heir, m.NotNull = heir, slices.Clone(columns)
+		mends[o] = m
+		return nil
+	})
 	return mends, err
 }
+
+const notNullSQL = `SELECT c.tableoid, c.oid, c.oid::regclass::text, array_agg(attname::text) FROM pg_class c JOIN pg_attribute ON attrelid = c.oid
+	WHERE attnotnull AND NOT attislocal AND NOT relispartition AND current_setting('server_version_num')::int < 180000 GROUP BY 1, 2`
 
 var entryLine = regexp.MustCompile(`(?m)^\d+; (\d+) (\d+) (.*)\n`)
 
