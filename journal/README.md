@@ -184,6 +184,7 @@ One entry for each design decision: the problem, the options with their numbers,
 | [earlier-releases](earlier-releases.md) | What did 0.1.0 to 0.5.0 change, and how does one upgrade from them? |
 | [privileges](privileges.md) | How much privilege does cleave need? |
 | [untrusted-input](untrusted-input.md) | What can a role's input, a panic or a forged setting do to cleave? |
+| [memory](memory.md) | How does a router stay within a number of bytes? |
 | [teams](teams.md) | How does a team move its own group without the cluster's secret? |
 | [systemd](systemd.md) | Do the units work under a real systemd? |
 | [manual](manual.md) | What misled a new reader of the manual, and what did it leave out to stay short? |

@@ -44,6 +44,7 @@ import (
 	"slices"
 
 	"cleave/internal/base/config"
+	"cleave/internal/base/room"
 	"cleave/internal/base/rpc"
 	"cleave/internal/coordinator"
 	"cleave/internal/router/deferral"
@@ -59,6 +60,9 @@ import (
 
 // fewRouters cost a store no more by renewing their own leases and taking their own cuts than a coordinator would.
 const fewRouters = 4
+
+// usualMemory is what garbage may fill. With the parser's own memory, that stays within the 1 GiB that a router is given.
+const usualMemory = 640 << 20
 
 // Router follows a cluster's stores, and can commit batches in them.
 type Router struct {
@@ -101,6 +105,7 @@ func Run(ctx, hurry context.Context, c *config.Cluster, name string, process *se
 		r.shared.Transactions.ShareDraws(r.coordinators)
 	}
 	go failed.Run(life)
+	go room.LimitGarbage(life, usualMemory)
 	process.Handle("GET "+serve.HotRowsPage, http.HandlerFunc(r.hot.ShowHotRows))
 	process.Handle("GET "+failures.Page, http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) { serve.WriteJSON(w, failed.Report()) }))
 	all := r.shared

@@ -20,6 +20,11 @@ func (b *Buffer) Message(kind byte, body []byte) {
 	*b = append(binary.BigEndian.AppendUint32(append(*b, kind), uint32(len(body)+4)), body...)
 }
 
+// Header adds what goes ahead of a body of that size.
+func (b *Buffer) Header(kind byte, size int) {
+	*b = binary.BigEndian.AppendUint32(append(*b, kind), uint32(size+4))
+}
+
 // Strings adds a message whose body is a list of strings.
 func (b *Buffer) Strings(kind byte, fields ...string) {
 	at := b.begin(kind)
@@ -127,6 +132,13 @@ func (b *Buffer) arguments(q *Query) {
 }
 
 func (b *Buffer) values(values [][]byte) {
+	size := 0
+	for _, p := range values {
+		size += 4 + len(p)
+	}
+	if size > readerSize { // or what follows could have it copied again
+		*b = slices.Grow(*b, size+readerSize)
+	}
 	b.uint16(len(values))
 	for _, p := range values {
 		if p == nil {

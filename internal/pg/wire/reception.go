@@ -83,6 +83,20 @@ func (r *reception) take(kind byte, body []byte) error {
 	return nil
 }
 
+func (r *reception) takeLong(kind byte) error {
+	s, size := &r.todo[0], r.in.Open()
+	if spooler, can := r.sinkOf(s).(Spooler); can && s.kind == relay && (kind == 'D' || kind == 'd') && r.nested == nil && !r.muted {
+		if taken, err := spooler.Spool(kind, size, r.in); taken {
+			return err
+		}
+	}
+	body, err := r.in.Whole()
+	if err != nil {
+		return err
+	}
+	return r.take(kind, body)
+}
+
 func (r *reception) sinkOf(s *step) Sink {
 	if own, ok := s.handler.(Sink); ok {
 		return own

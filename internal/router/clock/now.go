@@ -163,15 +163,16 @@ func (c *Clock) timeMemoOf(plan *analyze.Plan) *timeMemo {
 		return memo
 	}
 	memo = &timeMemo{habit: &habit{}}
-	memo.rewritten, _ = lru.New[string, txtime.Timed](maxTexts)
+	memo.rewritten, _ = lru.New[string, txtime.Timed](min(maxTexts, 1+maxTexts*analyze.SmallText/(1+len(plan.Shape))))
 	memo.habit.ownTime.Store(c.Stores.First())
 	if c.mayNeedOwnTime() {
 		memo.habit.left.Store(firstGuesses)
 	}
-	if known, ok, _ := c.habits.PeekOrAdd(plan.Shape, memo.habit); ok && known.left.Load() >= memo.habit.left.Load() {
+	shape := plan.Digest()
+	if known, ok, _ := c.habits.PeekOrAdd(shape, memo.habit); ok && known.left.Load() >= memo.habit.left.Load() {
 		memo.habit = known // it outlasts a schema change
 	}
-	c.habits.Add(plan.Shape, memo.habit)
+	c.habits.Add(shape, memo.habit)
 	plan.TimeMemo.Store(memo)
 	return memo
 }

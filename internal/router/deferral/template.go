@@ -22,6 +22,7 @@ import (
 	"cleave/internal/router/lazy"
 	"cleave/internal/router/state"
 	"cleave/internal/router/view"
+	"cleave/internal/sql/analyze"
 	"cleave/internal/sql/catalog"
 	"cleave/internal/store"
 	"cleave/internal/store/pool"
@@ -121,6 +122,10 @@ func (d *Deferral) recognize(r *state.Request) (*template, wire.Query) {
 	if len(known) > 0 && known[0] == nil {
 		return nil, r.Query
 	}
+	if known == nil && len(r.Shape) > analyze.MaxKeptTokens && analyze.CountTokens(r.Shape) > analyze.MaxKeptTokens {
+		r.HotMemo.Store(variants{nil})
+		return nil, r.Query
+	}
 	q, ok := state.Parameterized(r)
 	if !ok {
 		return nil, q
@@ -130,13 +135,13 @@ func (d *Deferral) recognize(r *state.Request) (*template, wire.Query) {
 			return t, q
 		}
 	}
-	if len(known) >= maxPlanVariants {
+	if len(known) >= maxPlanVariants || len(known)*len(r.Shape) > maxPlanVariants*analyze.SmallText {
 		return nil, q
 	}
 	var t *template
 	if st := shape.Recognize(q.SQL, r.Plan, d.Tx.View.Catalog); st != nil {
 		t = &template{Statement: st, declared: slices.Clone(q.ParamOIDs), habit: &hot.Habit{Name: strconv.FormatUint(uint64(crc32.ChecksumIEEE([]byte(r.Shape))), 36)}, described: d.answersFor(r, &q)}
-		if earlier, found, _ := d.hot.habits.PeekOrAdd(r.Shape, t.habit); found {
+		if earlier, found, _ := d.hot.habits.PeekOrAdd(r.Digest(), t.habit); found {
 			t.habit = earlier
 		}
 		if st.Kind == shape.Read {

@@ -2,6 +2,7 @@ package exec
 
 import (
 	"errors"
+	"slices"
 	"time"
 
 	"cleave/internal/base/contain"
@@ -49,8 +50,9 @@ func (rl *relay) endFeeding() error {
 func (x *Executor) feedCopy(send func([]byte) error) error {
 	client, words := x.client.Reader(), x.Attempt.Copied
 	var batch wire.Buffer
+	pieces := copyPieces{client: client}
 	for done := false; !done; {
-		kind, body, err := client.Next()
+		kind, body, err := pieces.next()
 		switch {
 		case err == nil && kind == 'd':
 			words.Scan(body)
@@ -77,4 +79,30 @@ func (x *Executor) feedCopy(send func([]byte) error) error {
 		}
 	}
 	return nil
+}
+
+// copyPieces cuts a long CopyData into short ones, which mean the same. Of any other long message it gives the start.
+type copyPieces struct {
+	client *wire.Reader
+	left   int
+	piece  []byte
+}
+
+func (p *copyPieces) next() (kind byte, body []byte, err error) {
+	if p.left == 0 {
+		if kind, body, err = p.client.Next(); !errors.Is(err, wire.ErrLong) {
+			return kind, body, err
+		}
+		if size := p.client.Open(); kind == 'd' {
+			p.left = size
+		} else {
+			return kind, append(slices.Clip(body), 0), nil
+		}
+	}
+	if p.piece == nil {
+		p.piece = make([]byte, 64<<10)
+	}
+	got, err := p.client.Read(p.piece)
+	p.left -= got
+	return 'd', p.piece[:got], err
 }

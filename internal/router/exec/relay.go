@@ -2,6 +2,7 @@ package exec
 
 import (
 	"cmp"
+	"io"
 
 	"github.com/jackc/pgx/v5/pgconn"
 
@@ -14,7 +15,7 @@ import (
 	"cleave/internal/store"
 )
 
-// relay passes a store's replies on to the client. It is a wire.Sink and a wire.Feeder.
+// relay passes a store's replies on to the client. It is a wire.Sink, a wire.Spooler and a wire.Feeder.
 type relay struct {
 	x         *Executor
 	of        *replies
@@ -58,6 +59,16 @@ func (rl *relay) Message(kind byte, body []byte) error {
 		return rl.drawing.FlushIfDue()
 	}
 	return x.Out.FlushIfFull()
+}
+
+func (rl *relay) Spool(kind byte, size int, body io.Reader) (taken bool, err error) {
+	if taken, err = rl.x.Out.Spool(kind, size, body); !taken || err != nil {
+		return taken, err
+	}
+	if rl.drawing != nil {
+		return true, rl.drawing.Flush()
+	}
+	return true, rl.x.Out.Flush()
 }
 
 func (rl *relay) Notice(n *pgconn.Notice) {

@@ -8,6 +8,7 @@ import (
 
 	"github.com/jackc/pgx/v5/pgconn"
 
+	"cleave/internal/base/room"
 	"cleave/internal/pg/sqlstate"
 	"cleave/internal/pg/unsupported"
 	"cleave/internal/pg/wire"
@@ -40,6 +41,7 @@ type statement struct {
 	fromSQL  bool
 	made     time.Time
 	runs     int
+	kept     *keptText // once it counts among the router's
 
 	description *state.Description // always there for a named statement that PostgreSQL analyses
 	checked     txn.SchemaMark     // the last under which that is known to hold
@@ -52,6 +54,7 @@ type portal struct {
 	statement   *statement
 	query       wire.Query
 	message     []byte           // that query points into
+	share       *room.Share      // of a long one
 	describe    bool             // a Describe waits to go with the Execute
 	participant *txn.Participant // where it has run
 	tag         string           // once it has run to its end
@@ -70,7 +73,7 @@ func (s *session) parse(f *wire.Fields) error {
 		return cmp.Or(f.Err(), err)
 	}
 	if st.name == "" {
-		delete(s.statements, "")
+		s.dropStatement("")
 	} else if err := s.Deferral.FillHoles(); err != nil { // an earlier failure would have skipped this
 		return err
 	} else if s.statements[st.name] != nil {
@@ -91,19 +94,26 @@ func (s *session) parse(f *wire.Fields) error {
 			return err
 		}
 	}
-	s.keep(st, st.text)
+	if err := s.keep(st, st.text); err != nil {
+		return err
+	}
 	s.Out.Message('1', nil)
 	return nil
 }
 
 // keep adds a statement to the session's.
-func (s *session) keep(st *statement, source string) {
-	if s.statements[st.name], st.source = st, source; st.description != nil {
-		st.reading = s.Env.Reading
-	}
-	if st.name != "" {
+func (s *session) keep(st *statement, source string) error {
+	if st.source = source; st.name == "" {
+		s.held.unnamed, s.held.message.share = s.held.message.share, nil
+	} else if err := s.retain(st); err != nil {
+		return err
+	} else {
 		st.made = time.Now()
 	}
+	if s.statements[st.name] = st; st.description != nil {
+		st.reading = s.Env.Reading
+	}
+	return nil
 }
 
 // beginningNothing asks the stores about a statement, and ends a transaction that only this has begun. Or else the
@@ -124,6 +134,11 @@ func (s *session) plan(st *statement) error {
 		return err
 	}
 	if st.analyzer != s.Tx.View.Analyzer || st.Plan != nil && !slices.Equal(st.Path, s.Env.Path) {
+		if len(st.text) > analyze.NoTurn {
+			if err := s.awaitTurn(st.text); err != nil {
+				return err
+			}
+		}
 		if err := st.analyze(s.Tx.View.Analyzer, s.Env.Path); err != nil { // it outlasts the transaction's own schema
 			return err
 		}
@@ -154,6 +169,8 @@ func (s *session) statement(name []byte) (*statement, error) {
 	switch {
 	case st != nil:
 		return st, s.plan(st)
+	case len(name) == 0 && s.held.lostUnnamed:
+		return nil, errKeptTooMuch
 	case len(name) == 0:
 		return nil, sqlstate.Errorf(sqlstate.UndefinedStatement, "unnamed prepared statement does not exist")
 	}
@@ -174,7 +191,7 @@ func (s *session) bind(f *wire.Fields) error {
 		p = &portal{name: name}
 	}
 	s.closePortal(p)
-	name := p.readArguments(f)
+	name := p.readArguments(f, s.held.message.share == nil)
 	if err := f.Err(); err != nil {
 		return err
 	}
@@ -200,6 +217,9 @@ func (s *session) bind(f *wire.Fields) error {
 			s.portals = map[string]*portal{}
 		}
 		s.portals[p.name] = p
+	}
+	if s.held.message.share != nil {
+		s.holdFor(p)
 	}
 	s.Out.Message('2', nil)
 	return nil
@@ -248,10 +268,12 @@ func (s *session) bindInStore(p *portal) error {
 	return err
 }
 
-// readArguments reads a Bind from after the portal's name, and returns the statement's name.
-func (p *portal) readArguments(f *wire.Fields) (name []byte) {
-	p.message = append(p.message[:0], f.Rest...)
-	f.Rest = p.message
+// readArguments reads a Bind from after the portal's name, and returns the statement's name. A message that is borrowed must be copied.
+func (p *portal) readArguments(f *wire.Fields, borrowed bool) (name []byte) {
+	if borrowed {
+		f.Rest = append(p.message[:0], f.Rest...)
+	}
+	p.message = f.Rest
 	name = f.Name()
 	q := &p.query
 	q.ParamFormats, q.Params, q.ResultFormats = f.Formats(q.ParamFormats[:0]), f.Values(q.Params[:0]), f.Formats(q.ResultFormats[:0])
@@ -333,6 +355,11 @@ func (s *session) execute(f *wire.Fields) error {
 		s.Out.Message('I', nil)
 		return nil
 	}
+	if len(st.text) > analyze.NoTurn && p.participant == nil {
+		if err := s.awaitTurn(st.text); err != nil {
+			return err
+		}
+	}
 	if st.Kind != analyze.CopyIn { // whose data comes first, and makes a Sync ahead of it void
 		r.Next, _, _ = s.in.Peek() // the next read reports any error
 	}
@@ -348,6 +375,9 @@ func (s *session) execute(f *wire.Fields) error {
 		r.Portal.Name = p.storeName()
 	}
 	tag, err := s.runPortal(p, &r)
+	if s.Waited = 0; p.share != nil && (p.tag != "" || p.participant != nil) {
+		s.dropArguments(p)
+	}
 	if c := r.Followers; c != nil && c.Settle(err) {
 		st.runs++
 		s.Tx.Pipelined = s.Tx.State != state.NoTransaction
@@ -442,7 +472,7 @@ func (s *session) closeObject(f *wire.Fields) error {
 		return errObject("CLOSE", object)
 	}
 	if object == 'S' {
-		delete(s.statements, string(name))
+		s.dropStatement(string(name))
 	} else if p := s.portal(name); p != nil {
 		s.closePortal(p)
 	} else if c, declared := s.Cursors[string(name)]; declared {
@@ -471,9 +501,10 @@ func (s *session) closePortal(p *portal) {
 	}
 	delete(s.portals, p.name)
 	p.statement, p.participant, p.tag, p.describe = nil, nil, "", false
-	if cap(p.message) > reply.FlushAt {
-		p.message = nil
+	if cap(p.message) > reply.FlushAt || p.share != nil {
+		s.dropArguments(p)
 	}
+	p.query.SQL, p.query.Promise = "", nil
 }
 
 // dropPortalsSince follows a rollback to a savepoint.
@@ -490,6 +521,9 @@ func (s *session) dropPortalsSince(savepoint int) {
 
 // forgetPortals follows the end of a transaction, which has closed them in the stores.
 func (s *session) forgetPortals() {
+	for len(s.held.portals) > 0 {
+		s.dropArguments(s.held.portals[0])
+	}
 	clear(s.portals)
 	s.unnamed.participant = nil
 	s.closePortal(&s.unnamed)

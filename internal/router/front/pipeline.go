@@ -86,7 +86,7 @@ func (s *session) readFollower(unread *wire.Fields, unnamed *statement, plain fu
 	}
 	kind, body := unread.Message()
 	if f.parsed = kind == 'P'; f.parsed {
-		if unnamed = readParse(&body); body.Err() != nil || unnamed.name != "" || wire.NeedsConverting(unnamed.text, s.Env.Encoding) ||
+		if unnamed = readParse(&body); body.Err() != nil || unnamed.name != "" || len(unnamed.text) >= longMessage || wire.NeedsConverting(unnamed.text, s.Env.Encoding) ||
 			unnamed.analyze(s.Tx.View.Analyzer, s.Env.Path) != nil {
 			return f, false
 		}
@@ -96,7 +96,7 @@ func (s *session) readFollower(unread *wire.Fields, unnamed *statement, plain fu
 		return f, false
 	}
 	st := unnamed
-	if name := f.readArguments(&body); len(name) > 0 {
+	if name := f.readArguments(&body, true); len(name) > 0 {
 		st = s.statements[string(name)]
 	}
 	if body.Err() != nil || st == nil || f.parsed && st != unnamed || !plain(st.Plan) || !s.mayFollow(st) {
@@ -184,6 +184,7 @@ func (c *clientPipeline) Settle(err error) bool {
 	for i := range c.begun {
 		f := &c.followers[i]
 		if f.parsed {
+			s.dropStatement("")
 			s.statements[""] = f.statement
 		}
 		if i < c.begun-1 || err == nil {

@@ -65,7 +65,7 @@ func (s *session) writesFor(r *state.Request) *writes {
 	for unnamed, end := s.statements[""], 0; end < maxPipeline; {
 		unread := wire.Fields{Rest: s.in.Unread()[end:]}
 		f, ok := s.readFollower(&unread, unnamed, strategy.PlainWrite)
-		if !ok && isCutShort(s.in.Unread()[end:]) && s.readMore() {
+		if !ok && s.in.Buffered() < maxPipeline && isCutShort(s.in.Unread()[end:]) && s.readMore() {
 			continue
 		}
 		if !ok || len(w.steps) == 0 && !w.lead(r) || !w.follow(&f) {

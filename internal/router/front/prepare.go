@@ -57,8 +57,7 @@ func (s *session) prepare(r *state.Request) (string, error) {
 	if err := s.describeStatement(st); err != nil {
 		return "", err
 	}
-	s.keep(st, r.SQL)
-	return "PREPARE", nil
+	return "PREPARE", s.keep(st, r.SQL)
 }
 
 // execOrConsult returns the participant that has answered. The locks of placeholders must not last; see txn.Tx.Consult.

@@ -55,6 +55,7 @@ type server struct {
 	inquiries    combine.Queue[*inquiry]
 	admissions   admissions
 	seats        seats
+	memory       memory
 	batchPools   *pool.Pools
 	descriptions *lru.Cache[descriptionKey, *lazy.Value[*state.Description]]
 
@@ -81,7 +82,7 @@ type common struct {
 // NewServer takes the pools of the router's batches, which count against a role's limit too. Orders carries out the commands of teams.
 func NewServer(router *state.Shared, self config.Router, hot *deferral.HotRows, batchPools *pool.Pools, orders order.Handler) (*server, error) {
 	_ = prometheus.Register(sessionsOpen) // a process may run several routers
-	r := &server{router: router, orders: orders, started: time.Now(), batchPools: batchPools, inquiries: combine.Queue[*inquiry]{Width: 2}}
+	r := &server{router: router, orders: orders, started: time.Now(), batchPools: batchPools, memory: newMemory(), inquiries: combine.Queue[*inquiry]{Width: 2}}
 	var err error
 	if r.tls, r.binding, err = clientTLS(self); err != nil {
 		return nil, fmt.Errorf("router %s: %w", self.Name, err)

@@ -44,6 +44,7 @@ type session struct {
 	lookout   lookout
 	cancelKey []byte
 
+	held       holdings
 	statements map[string]*statement
 	portals    map[string]*portal
 	unnamed    portal
@@ -98,6 +99,7 @@ func (s *session) close() {
 	s.rollback()
 	s.UnpinAll()
 	s.unlistenAll()
+	s.releaseAll()
 	s.Tx.Close()
 }
 
@@ -118,13 +120,18 @@ func (s *session) serve() error {
 		if !midway { // as in PostgreSQL, a cancel means nothing while the session waits for its client
 			s.Tx.Rearm()
 		}
+		if err != nil && errors.Is(err, wire.ErrLong) {
+			body, err = s.readLong(kind, body)
+		}
 		// An error would deny a commit whose client has yet to get its ReadyForQuery.
 		if err == nil && (s.Tx.Outcome != txn.Committed || !endsExecution(kind)) {
 			err = cmp.Or(s.Death(), s.CheckPinned())
 		}
 		if err == nil {
 			s.lookout.watch(s.Env.Timeouts.ClientCheck)
-			err = s.handle(kind, body)
+			if err = s.handle(kind, body); s.held.message != (messageHold{}) {
+				s.releaseMessage()
+			}
 			midway = extendedHandlers[kind] != nil && !s.skipping && s.in.Buffered() > 0
 		}
 		if err != nil {
@@ -179,7 +186,11 @@ func (s *session) handle(kind byte, body []byte) error {
 	if s.Env.Timeouts.Transaction > 0 && kind != 'E' && kind != 'C' {
 		defer s.timeFrom(cmp.Or(s.Parsing, time.Now()))
 	}
-	if err := handler(s, &s.fields); err != nil {
+	err := s.held.message.refusal
+	if err == nil {
+		err = handler(s, &s.fields)
+	}
+	if err != nil {
 		s.Parsing = time.Time{}
 		if s.skipping = true; s.fail(err) {
 			return s.Death()
@@ -195,11 +206,17 @@ func (s *session) query(kind byte, f *wire.Fields) error {
 		return unsupported.Protocol.Errorf("a router takes no fast-path function calls; call the function in SQL")
 	}
 	sql, err := wire.Decode(string(f.CString()), s.Env.Encoding)
-	if err = cmp.Or(f.Err(), err); err != nil {
+	if err = cmp.Or(s.held.message.refusal, f.Err(), err); err != nil {
 		return err
 	}
-	delete(s.statements, "")
-	s.closePortal(&s.unnamed)
+	if len(s.statements) > 0 {
+		s.dropStatement("")
+	}
+	if s.closePortal(&s.unnamed); len(sql) > analyze.NoTurn {
+		if err := s.awaitTurn(sql); err != nil {
+			return err
+		}
+	}
 	statements, err := s.Analyze(sql)
 	if err != nil {
 		return err
@@ -231,6 +248,7 @@ func (s *session) query(kind byte, f *wire.Fields) error {
 		if err != nil {
 			return shiftPosition(err, utf8.RuneCountInString(sql[:st.Offset]))
 		}
+		s.Waited = 0
 		s.sendTag(tag)
 	}
 	return nil
@@ -267,7 +285,9 @@ func (s *session) fail(err error) (fatal bool) {
 }
 
 func (s *session) ready() error {
-	s.Parsing = time.Time{}
+	if s.Parsing, s.Waited = (time.Time{}), 0; s.held.unnamed != nil {
+		s.retainUnnamed()
+	}
 	s.Out.Message('Z', []byte{s.Tx.Status()})
 	s.Attempt, s.Tx.Outcome, s.committedEarly = state.Attempt{}, txn.NotApplied, false
 	if s.Out.MayHaveHoles { // the hot-row path has met a statement

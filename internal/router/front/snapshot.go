@@ -49,10 +49,11 @@ func (s *session) snapshotForUtility(r *state.Request) error {
 
 // isBoundNext says whether the client's next message, but for a Describe, is a statement's Bind.
 func (s *session) isBoundNext(st *statement) bool {
-	_, _, _ = s.in.Peek() // the next read reports any error
-	unread := wire.Fields{Rest: s.in.Unread()}
-	kind, body := unread.Message()
+	kind, start, _ := s.in.Peek() // the next read reports any error
+	body := wire.Fields{Rest: start}
 	if kind == 'D' {
+		unread := wire.Fields{Rest: s.in.Unread()}
+		unread.Message()
 		kind, body = unread.Message()
 	}
 	body.Name() // the portal's

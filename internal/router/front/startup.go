@@ -121,7 +121,7 @@ func (s *session) logIn(leave *func()) error {
 	}
 	s.Settings = s.Settings.Adding("search_path", s.Env.SearchPath).Adding("default_transaction_isolation", s.Env.Isolation)
 	s.Sequences.Forget()
-	s.in.Limit = wire.MaxMessage
+	s.in.Limit, s.in.Long = wire.MaxMessage, longMessage
 	s.mail.account = role
 	s.register()
 	s.Tx.Register(s.PID)

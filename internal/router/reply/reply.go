@@ -91,6 +91,9 @@ func (o *Output) FlushIfFull() error {
 	return o.Flush()
 }
 
+// Since returns how many bytes follow a mark that is unsent.
+func (o *Output) Since(m Mark) int { return o.Mark().at - m.at }
+
 // Flush sends the output, unless it has holes, does not stand or is not safe.
 func (o *Output) Flush() error {
 	if o.Empty() || o.MayHaveHoles && o.HasHoles() || o.Stands != nil && !o.Stands() || !o.conditionsHold() || o.Safe != nil && !o.Safe() {

@@ -26,10 +26,34 @@ func (s *spool) add(messages []byte) (err error) {
 		_, err = s.file.WriteAt(messages, int64(s.size))
 	}
 	if err != nil {
-		return sqlstate.Errorf(sqlstate.DiskFull, "the router cannot keep the statement's answer until it has been checked: %v", err)
+		return sqlstate.Errorf(sqlstate.DiskFull, "the router cannot keep the statement's answer in a temporary file: %v", err)
 	}
 	s.size += len(messages)
 	return nil
+}
+
+// Spool adds a long message without holding it in memory, unless there are holes or no file can be had. If its body breaks off, none of it stays.
+func (o *Output) Spool(kind byte, size int, body io.Reader) (taken bool, _ error) {
+	if o.MayHaveHoles && o.HasHoles() {
+		return false, nil
+	}
+	start, earlier := o.Mark(), o.Buffer
+	if earlier.Header(kind, size); o.spool.add(earlier) != nil {
+		return false, nil
+	}
+	o.Buffer = o.Buffer[:0]
+	_, err := io.Copy(&o.spool, body)
+	if err != nil {
+		o.Retract(start)
+	}
+	return true, err
+}
+
+func (s *spool) Write(more []byte) (int, error) {
+	if err := s.add(more); err != nil {
+		return 0, err
+	}
+	return len(more), nil
 }
 
 // cut keeps the first bytes.

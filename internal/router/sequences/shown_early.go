@@ -56,12 +56,17 @@ func (d *Drawing) keep() bool {
 
 // FlushIfDue sends a notice as soon as the store has nothing more to say, so that a burst of them shares one wait.
 func (d *Drawing) FlushIfDue() error {
+	if d.lost == nil && len(d.s.Out.Buffer) < drawingFlushAt && (!d.told || !d.at.Conn().Awaited()) {
+		return nil
+	}
+	return d.Flush()
+}
+
+// Flush sends what has gathered, once its ids are safe.
+func (d *Drawing) Flush() error {
 	out := &d.s.Out
 	if d.lost != nil {
 		out.Retract(d.unsent)
-		return nil
-	}
-	if len(out.Buffer) < drawingFlushAt && (!d.told || !d.at.Conn().Awaited()) {
 		return nil
 	}
 	err := out.Flush()

@@ -50,6 +50,7 @@ type Session struct {
 	StoredRows int                            // how often the last statement has called cleave.note_row
 	Doomed     error                          // ends the session at its next message
 	Parsing    time.Time                      // when a Parse or Bind began what is not yet a transaction here, if that is timed
+	Waited     time.Duration                  // for memory, by the statement whose timer has yet to start
 	killed     atomic.Pointer[pgconn.PgError] // ends it at once; see kill
 
 	Pinned         map[*store.Store]*pool.Conn // connections that hold its temporary objects, locks or cursors

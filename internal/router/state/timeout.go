@@ -69,7 +69,7 @@ func (s *Session) InterruptAfter(limit time.Duration, err *error) (stop func()) 
 	if limit != s.Env.Timeouts.UnlessLonger(s.Env.Timeouts.Statement) {
 		cause = ErrLongTransaction
 	}
-	timer := time.AfterFunc(limit, func() {
+	timer := time.AfterFunc(limit-s.Waited, func() {
 		defer close(done)
 		s.Tx.Interrupt(cause)
 	})

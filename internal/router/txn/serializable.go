@@ -116,7 +116,7 @@ func (tx *Tx) keepToOneStore(plan *analyze.Plan, homes []*store.Store) error {
 	usesTables := len(plan.Reads)+len(plan.Writes)+len(plan.Locks) > 0 || plan.Opaque ||
 		plan.LargeObjects && plan.SystemCatalog // unlike a logical message
 	if usesTables && len(homes) == 1 && tx.reach.onlyPrepared && tx.SerialAt != p.Store {
-		tx.cluster.farReaching.Add(tx.reach.opening.Shape, struct{}{})
+		tx.cluster.farReaching.Add(tx.reach.opening.Digest(), struct{}{})
 		return ErrMomentGone
 	}
 	if len(homes) > 1 || usesTables && tx.SerialAt != nil && tx.SerialAt != p.Store {

@@ -34,7 +34,7 @@ func (tx *Tx) storesInReach(p *Participant, mayWrite bool) []*store.Store {
 	}
 	others := slices.DeleteFunc(slices.Clone(tx.View.Owners), func(at *store.Store) bool { return at == p.Store })
 	opening := tx.reach.opening
-	if tx.SerialAt == nil || opening == nil || tx.cluster.farReaching.Contains(opening.Shape) {
+	if tx.SerialAt == nil || opening == nil || tx.cluster.farReaching.Contains(opening.Digest()) {
 		return others
 	}
 	reached := map[*store.Store]bool{tx.cluster.stores.First(): slices.ContainsFunc(opening.Reads, keepsTransactionIDs)}
@@ -75,7 +75,7 @@ func (tx *Tx) requireMomentOfTables(p *Participant) error {
 		e.Hint = "Leave DEFERRABLE out."
 		return e
 	case !p.apart && !p.missed && tx.reach.opening != nil:
-		tx.cluster.farReaching.Add(tx.reach.opening.Shape, struct{}{})
+		tx.cluster.farReaching.Add(tx.reach.opening.Digest(), struct{}{})
 	}
 	return ErrMomentGone
 }

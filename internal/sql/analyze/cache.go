@@ -9,14 +9,12 @@ import (
 )
 
 const (
-	generationBytes = 32 << 20 // the cache holds two generations
-	entryBytes      = 2 << 10  // a guess at what an entry takes besides its key
+	generationBytes = 48 << 20 // a shelf holds two generations
+	longKeyBytes    = 32 << 10
 	maxKeyBytes     = 1 << 20
 )
 
 // Cache analyses statements against one catalog, and remembers the plans by shape. It is safe for concurrent use.
-//
-// An entry that is used moves to the young generation. When that is full, the old one is dropped.
 type Cache struct {
 	catalog          *catalog.Catalog
 	bodies           sync.Map // *catalog.Function -> body
@@ -36,7 +34,12 @@ type Cache struct {
 	hasXminView func() bool
 	xminCode    sync.Map // a key of code -> whether that may read xmin
 
-	mu         sync.RWMutex
+	mu      sync.RWMutex
+	shelves [2]shelf // for short keys and for long ones, so that a bulk load drives out no ordinary plan
+}
+
+// A shelf's entry moves to the young generation when it is used. When that is full, the old one is dropped.
+type shelf struct {
 	young, old map[string]*entry
 	youngBytes int
 }
@@ -46,6 +49,7 @@ type Cache struct {
 type entry struct {
 	pinned []int
 	parts  []part
+	weight int // of its plans
 }
 
 // part is one statement of a query string, which ends at the semicolon with the ordinal end, or with the string.
@@ -58,7 +62,7 @@ type part struct {
 // NewCache returns an empty cache.
 func NewCache(c *catalog.Catalog) *Cache {
 	cache := &Cache{
-		catalog: c, young: map[string]*entry{},
+		catalog:     c,
 		columnNames: sync.OnceValue(func() map[string]holdings { return columnNames(c) }),
 	}
 	cache.code, cache.hasXminView = sync.OnceValue(cache.findCode), sync.OnceValue(cache.findXminView)
@@ -95,7 +99,11 @@ func (c *Cache) Get(sql string, path []string) ([]Statement, error) {
 			c.put(string(key[:shape]), &entry{pinned: pinned})
 			key = appendPinned(key, sql, pinned)
 		}
-		e = c.put(string(key), &entry{parts: parts})
+		e = &entry{parts: parts}
+		for _, p := range parts {
+			e.weight += p.plan.Weight()
+		}
+		e = c.put(string(key), e)
 	}
 	return e.statements(sql), nil
 }
@@ -110,10 +118,11 @@ func appendPinned(key []byte, sql string, pinned []int) []byte {
 }
 
 func (c *Cache) find(key []byte) *entry {
+	s := &c.shelves[min(len(key)/longKeyBytes, 1)]
 	c.mu.RLock()
-	e, young := c.young[string(key)]
+	e, young := s.young[string(key)]
 	if !young {
-		e = c.old[string(key)]
+		e = s.old[string(key)]
 	}
 	c.mu.RUnlock()
 	if e != nil && !young {
@@ -129,14 +138,18 @@ func (c *Cache) put(key string, e *entry) *entry {
 	}
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	if earlier := c.young[key]; earlier != nil && earlier.parts != nil && e.parts != nil {
+	s := &c.shelves[min(len(key)/longKeyBytes, 1)]
+	if earlier := s.young[key]; earlier != nil && earlier.parts != nil && e.parts != nil {
 		return earlier
 	}
-	if c.youngBytes > generationBytes {
-		c.old, c.young, c.youngBytes = c.young, map[string]*entry{}, 0
+	if s.youngBytes > generationBytes {
+		s.old, s.young, s.youngBytes = s.young, nil, 0
 	}
-	c.young[key] = e
-	c.youngBytes += 2*len(key) + entryBytes*max(1, len(e.parts))
+	if s.young == nil {
+		s.young = map[string]*entry{}
+	}
+	s.young[key] = e
+	s.youngBytes += len(key) + max(e.weight, planBytes+8*len(e.pinned))
 	return e
 }
 

@@ -12,8 +12,16 @@ import (
 // Those are of the statements that run no stored code, name no altered table, and reach only relations that the catalog has kept.
 func (c *Cache) Next(later *catalog.Catalog) *Cache {
 	next := NewCache(later)
+	for i := range c.shelves {
+		c.handDown(i, next)
+	}
+	return next
+}
+
+func (c *Cache) handDown(shelf int, next *Cache) {
+	later := next.catalog
 	c.mu.RLock()
-	old, young := maps.Clone(c.old), maps.Clone(c.young)
+	old, young := maps.Clone(c.shelves[shelf].old), maps.Clone(c.shelves[shelf].young)
 	c.mu.RUnlock()
 	for _, entries := range []map[string]*entry{old, young} {
 		for key, e := range entries {
@@ -21,14 +29,13 @@ func (c *Cache) Next(later *catalog.Catalog) *Cache {
 				delete(entries, key)
 				continue
 			}
-			entries[key] = &entry{parts: []part{e.parts[0].under(later)}}
+			entries[key] = &entry{parts: []part{e.parts[0].under(later)}, weight: e.weight}
 		}
 	}
-	next.old = old
+	next.shelves[shelf].old = old
 	for key, e := range young {
 		next.put(key, e)
 	}
-	return next
 }
 
 // mayOutlast is false for a plan that may depend on more of the catalog than its relations.

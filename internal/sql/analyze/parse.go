@@ -16,11 +16,15 @@ const maxDepth = 3000
 
 // Parse is PostgreSQL's parser behind guards on size and depth, with the keywords of the first store's version. Its errors are *pgconn.PgError.
 func Parse(sql string) ([]*pg.RawStmt, error) {
-	done, err := makeRoom(sql)
+	work, err := workOn(sql)
 	if err != nil {
 		return nil, err
 	}
-	defer done()
+	defer makeRoom(work, 1)()
+	return parse(sql)
+}
+
+func parse(sql string) ([]*pg.RawStmt, error) {
 	if tooDeep(sql) {
 		err := sqlstate.Errorf(sqlstate.TooComplex, "statement is nested more than %d levels deep", maxDepth)
 		err.Hint = "Split long chains of operators, joins or set operations into parts."

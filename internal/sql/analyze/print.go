@@ -29,9 +29,11 @@ var grammar = sync.OnceValue(func() int32 {
 // Print turns a tree into SQL. It reads the text back, so that a fault in the printer cannot change what
 // a statement means.
 func Print(tree *pg.Node) (string, error) {
-	if isDeeper(tree, protowire.DefaultRecursionLimit) { // the printer recurses on the C stack, and no such tree could be read back
+	var work int64
+	if isDeeper(tree, protowire.DefaultRecursionLimit, &work) { // the printer recurses on the C stack, and no such tree could be read back
 		return "", ErrStackDepth
 	}
+	defer makeRoom(work, printParses)()
 	tree = proto.CloneOf(tree)
 	options := takeCopyOptions(tree.GetCopyStmt())
 	sql, err := pg.Deparse(&pg.ParseResult{Version: grammar(), Stmts: []*pg.RawStmt{{Stmt: bracketed(tree)}}})
@@ -39,8 +41,8 @@ func Print(tree *pg.Node) (string, error) {
 		return "", errPrint(err.Error())
 	}
 	sql = strings.ReplaceAll(sql, bracket+"(", "(")
-	again, err := Statement{SQL: sql}.Tree()
-	if err != nil || !proto.Equal(normalized(again), normalized(tree)) {
+	again, err := parse(sql)
+	if err != nil || len(again) != 1 || !proto.Equal(normalized(again[0].Stmt), normalized(tree)) {
 		return "", errPrint("the parser does not read it back as it was")
 	}
 	return sql + options, nil
@@ -49,9 +51,17 @@ func Print(tree *pg.Node) (string, error) {
 // ErrStackDepth is PostgreSQL's error for what is nested too deeply.
 var ErrStackDepth = sqlstate.Errorf(sqlstate.TooComplex, "stack depth limit exceeded")
 
-func isDeeper(m proto.Message, levels int) bool {
+// printParses is how many parses take as much memory as a print.
+const printParses = 2
+
+// isDeeper also adds up about what a parse of the tree's text would take.
+func isDeeper(m proto.Message, levels int, work *int64) bool {
 	deeper := levels == 0
-	Children(m, func(child proto.Message) { deeper = deeper || isDeeper(child, levels-1) })
+	*work += parseTokenBytes * 2 / 3
+	if text, ok := m.(*pg.String); ok {
+		*work += int64(len(text.GetSval())) * parseTextBytes
+	}
+	Children(m, func(child proto.Message) { deeper = deeper || isDeeper(child, levels-1, work) })
 	return deeper
 }
 

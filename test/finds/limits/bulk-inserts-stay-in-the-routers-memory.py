@@ -1,11 +1,7 @@
 #!/usr/bin/python3
-# Expected to fail.
 """One client sends 40 INSERT ... VALUES of 240 KiB, one after another, that differ in their number of rows. The router keeps 18 MB of each, and grows by over 1 GiB.
 
 docs/deploy.md asks for 1 GiB to spare. No table is hot, and nothing has moved. The control sends batches of one length. One PostgreSQL keeps nothing. Breaks Q5.
-
-Cause: Deferral.recognize in internal/router/deferral keeps each write's parse tree with its plan, even of an insert far over the 64 rows that can be deferred.
-Cache.put in internal/sql/analyze/cache.go charges that plan twice its text, about a fortieth, so the cache's two generations of 32 MiB can hold some 3 GB.
 """
 from memory import CONTROL, SPARE, cluster, connect, peak, router_pid, verdict
 

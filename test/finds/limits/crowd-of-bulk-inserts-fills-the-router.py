@@ -1,11 +1,8 @@
 #!/usr/bin/python3
-# Expected to fail, by a race.
 """Thirty clients that each send one INSERT with a VALUES list of 240 KiB at the same moment, 7 MB in all, make a router take about 2 GB.
 
 The memory grows with the clients, and no pool or queue bounds it: 200 clients with plain INSERT ... VALUES took over 7 GB, where docs/deploy.md asks for 1 GiB to spare.
 The control sends the same statements one after another. Breaks Q5: such work should wait, or get 53200 or 40001. Each of those passes.
-
-Cause: makeRoom in internal/sql/analyze/size.go lets any number of texts under 256 KiB be parsed at once, before admission, at about 50 MB each.
 """
 import threading
 from collections import Counter

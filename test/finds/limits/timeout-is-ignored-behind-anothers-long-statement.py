@@ -1,10 +1,7 @@
 #!/usr/bin/python3
-# Expected to fail.
 # Judges time.
 """While other clients' long statements are parsed, an INSERT with a 300 kB text waits for them in the router. Its statement_timeout of 500 ms does not fire,
 and it succeeds seconds later. On one PostgreSQL it waits for nobody. The control leaves the others out. Breaks E7: 57014 in time passes, and so does quick success.
-
-Cause: makeRoom in internal/sql/analyze/size.go takes one plain mutex for every text of 256 KiB or more, however few tokens it has. No timer or cancel reaches that wait.
 """
 import threading
 import time
