@@ -74,6 +74,7 @@ One entry for each design decision: the problem, the options with their numbers,
 | [time](time.md) | How does a transaction get one `now()`? |
 | [last-answers](last-answers.md) | How are notifications ordered, and a read saved that a flip overtakes? |
 | [order-of-commits](order-of-commits.md) | Which statements and listeners can be shown commits in one order? |
+| [listeners](listeners.md) | What can a listener be promised across a failover? |
 
 ## Speed
 

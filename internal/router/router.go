@@ -131,6 +131,9 @@ func New(c *config.Cluster, name string) (*Router, error) {
 	}
 	r := &Router{ballast: make([]byte, 64<<20), shared: all, batchPools: all.NewPools(), coordinators: rpc.Open(c, all.Stores.Names), stop: stop}
 	all.Transactions.Watch(r.coordinators)
+	all.Hub.MayBeUp = func(s *store.Store) bool {
+		return r.coordinators.Reaches(s.Index) || !r.coordinators.Reaches(rpc.AnyStore)
+	}
 	r.hot = deferral.NewHotRows(all, r.batchPools, r.coordinators)
 	return r, nil
 }

@@ -19,6 +19,7 @@ const (
 	SessionLost    = "57P02" // with what a store held of the session
 	NotInState     = "55000"
 
+	Warning           = "01000"
 	ConnectionFailure = "08006"
 	ProtocolViolation = "08P01"
 )

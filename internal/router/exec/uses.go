@@ -85,10 +85,13 @@ func (x *Executor) lateLocks(p *txn.Participant) state.Locks {
 }
 
 func (x *Executor) noteNotifies(p *txn.Participant, r *state.Request) {
-	if r.Notifies || state.Passes(r, analyze.QuotesNotify) {
+	switch {
+	case r.Notifies || state.Passes(r, analyze.QuotesNotify):
 		p.MustDecide, *x.Tx.Notifies.Of(p) = true, true // or its commit would leave no receipt, and might be repeated
-	} else if r.Time.Dynamic() && x.Tx.View.Catalog.Notifies { // its dynamic SQL may call that function
+	case r.Time.Dynamic() && x.Tx.View.Catalog.Notifies: // its dynamic SQL may call that function
 		*x.Tx.Notifies.Of(p) = true
+	case r.Opaque && p.Store.Index != 0:
+		*x.Tx.Obscure.Of(p) = true
 	}
 }
 

@@ -33,6 +33,7 @@ type mailbox struct {
 	woken   bool
 	pending []*pgconn.Notification
 	size    int
+	doubted []*store.Store
 	fatal   error
 }
 
@@ -61,6 +62,15 @@ func (m *mailbox) Missed(at *store.Store) {
 	m.end(sqlstate.Errorf(sqlstate.SessionLost, "terminating connection because notifications from store %s may have been lost", at.Name))
 }
 
+func (m *mailbox) Doubt(at *store.Store) {
+	m.lock.Lock()
+	defer m.lock.Unlock()
+	if !slices.Contains(m.doubted, at) {
+		m.doubted = append(m.doubted, at)
+	}
+	m.wake()
+}
+
 // end closes the session as soon as it is outside a transaction.
 func (m *mailbox) end(reason error) {
 	m.lock.Lock()
@@ -77,12 +87,12 @@ func (m *mailbox) wake() {
 }
 
 // collect takes what has arrived. If nothing has, the session counts as idle until rouse.
-func (m *mailbox) collect() ([]*pgconn.Notification, error) {
+func (m *mailbox) collect() (pending []*pgconn.Notification, doubted []*store.Store, _ error) {
 	m.lock.Lock()
 	defer m.lock.Unlock()
-	pending := m.pending
-	m.pending, m.size, m.idle = nil, 0, len(pending) == 0 && m.fatal == nil
-	return pending, m.fatal
+	pending, doubted = m.pending, m.doubted
+	m.pending, m.doubted, m.size, m.idle = nil, nil, 0, len(pending)+len(doubted) == 0 && m.fatal == nil
+	return pending, doubted, m.fatal
 }
 
 // rouse reports whether the session's read was cut short on purpose.
@@ -100,7 +110,10 @@ func (m *mailbox) rouse() (woken bool) {
 // As in PostgreSQL, those that were committed before the message go ahead of its answer.
 func (s *session) awaitClient() error {
 	for caughtUp := len(s.Channels) == 0; ; {
-		pending, err := s.mail.collect()
+		pending, doubted, err := s.mail.collect()
+		for _, at := range doubted {
+			s.Warn(sqlstate.Warning, "store "+at.Name+" was out of reach; if a direct client has meanwhile sent its first notification, that is lost")
+		}
 		for _, n := range pending {
 			channel, _ := wire.Encode(n.Channel, s.Env.Encoding) // the client named it
 			payload, ok := wire.Encode(n.Payload, s.Env.Encoding)
@@ -115,7 +128,7 @@ func (s *session) awaitClient() error {
 		if err != nil {
 			return err
 		}
-		if len(pending) > 0 {
+		if len(pending)+len(doubted) > 0 {
 			if err := s.Out.Flush(); err != nil {
 				return err
 			}
@@ -158,6 +171,9 @@ func (s *session) listening(commit func() error) (err error) {
 		}
 	}
 	if err == nil {
+		err = s.ForetellNotifications(s.Tx.Participants()...)
+	}
+	if err == nil {
 		release := s.ClaimNotifications(!s.Deferral.Any() && !s.Keys.HasPending(), s.Tx.Participants()...)
 		err = commit()
 		release()
@@ -176,7 +192,7 @@ func (s *session) listenOn(channel string) error {
 	ctx, cancel := context.WithTimeout(s.Life, store.HoldLimit)
 	defer cancel()
 	if s.Hub.Listen(ctx, channel, &s.mail) != nil {
-		return sqlstate.Errorf(sqlstate.Retry, "a store is down, and LISTEN cannot take effect")
+		return sqlstate.Errorf(sqlstate.Retry, "the router cannot reach a store, and LISTEN cannot take effect")
 	}
 	return nil
 }
@@ -208,7 +224,7 @@ func (s *session) subscribe() {
 	}
 	for _, sub := range subs {
 		if wanted[sub.Channel] && s.listenOn(sub.Channel) != nil { // dynamic SQL has asked for it
-			s.mail.end(sqlstate.Errorf(sqlstate.SessionLost, "terminating connection because a store is down, and LISTEN cannot take effect"))
+			s.mail.end(sqlstate.Errorf(sqlstate.SessionLost, "terminating connection because the router cannot reach a store, and LISTEN cannot take effect"))
 		}
 	}
 }

@@ -23,10 +23,14 @@ type Listener interface {
 	Notify(n *pgconn.Notification)
 	// Missed says that notifications may have been lost, because a store's connection was, or was not there in time.
 	Missed(s *store.Store)
+	// Doubt says that it was, but that no notification is known to have come from that store.
+	Doubt(s *store.Store)
 }
 
 // Hub listens on every store, from the first call of Listen until the stores are closed.
 type Hub struct {
+	Outside
+
 	stores *store.Set
 	start  sync.Once
 
@@ -34,22 +38,29 @@ type Hub struct {
 
 	claims    store.ByStore[combine.Queue[claim]]
 	lastClaim atomic.Uint32
+	foretold  store.ByStore[atomic.Pointer[store.Primary]]
 
 	mu        sync.Mutex
 	listeners map[string]map[Listener]bool // by channel; true once Listen has returned
 	feeds     map[*store.Store]*feed
 	spare     map[*store.Store]bool // not in use when last asked, so listeners have not waited for them
+	quiet     map[*store.Store]bool // as far as it knows
+	cutOff    map[*store.Store]time.Duration
 	round     int
 	awaited   chan struct{} // closed after the next round, if anyone waits for that
 }
 
 type feed struct {
+	store    *store.Store
 	channels map[string]bool // that its connection listens on
 	changed  map[string]bool // those that may have got their first listener since, or lost their last
 	wake     context.CancelFunc
 	lost     chan struct{}
 
 	senders map[uint32]claim // by process
+
+	gaps                []gap // what it has heard waits until those have been reviewed
+	reviewed, hasSpoken bool
 
 	heard          []heard
 	asked, flushed int   // rounds
@@ -61,6 +72,7 @@ func NewHub(stores *store.Set) *Hub {
 	h := &Hub{
 		stores: stores, news: make(chan struct{}, 1), flushed: make(chan struct{}, 1),
 		listeners: map[string]map[Listener]bool{}, feeds: map[*store.Store]*feed{}, spare: map[*store.Store]bool{},
+		quiet: map[*store.Store]bool{}, cutOff: map[*store.Store]time.Duration{},
 	}
 	h.claims.Init = func(_ *store.Store, q *combine.Queue[claim]) { q.Width = 1 }
 	return h
@@ -80,7 +92,7 @@ func (h *Hub) Listen(ctx context.Context, channel string, l Listener) error {
 	h.mu.Unlock()
 	h.start.Do(func() {
 		go h.merge(h.stores.Context())
-		go h.watchSpares(h.stores.Context())
+		go h.watch(h.stores.Context())
 		go h.stores.Each(h.stores.Context(), h.follow)
 	})
 	began := time.Now()
@@ -117,14 +129,23 @@ func (h *Hub) noteChanged(channel string) {
 	}
 }
 
-// admit counts l as listening, if the channel is heard in every store in use and, while patient, in the others that are connected.
+// admit counts l as listening, if the channel is heard in every store that it needs and, while patient, in the others that are connected.
 func (h *Hub) admit(channel string, l Listener, patient bool) bool {
 	h.mu.Lock()
 	defer h.mu.Unlock()
+	var behind []*feed
 	for _, s := range h.stores.All() {
-		if (h.inUse(s) || patient && h.feeds[s] != nil) && !h.hears(s, channel) {
+		switch used := h.inUse(s); {
+		case h.hears(s, channel):
+		case used && !h.canDoWithout(s), !used && patient && h.feeds[s] != nil:
 			return false
+		case used && h.feeds[s] != nil:
+			behind = append(behind, h.feeds[s])
 		}
+	}
+	for _, f := range behind {
+		f.gaps = append(f.gaps, gap{channel, l})
+		f.wake()
 	}
 	if _, ok := h.listeners[channel][l]; ok {
 		h.listeners[channel][l] = true
@@ -143,7 +164,9 @@ func (h *Hub) inUse(s *store.Store) bool {
 		return false
 	}
 	if h.spare[s] {
-		delete(h.spare, s)
+		if delete(h.spare, s); h.feeds[s] != nil {
+			h.feeds[s].wake() // for its review
+		}
 		for channel, listeners := range h.listeners {
 			for l, admitted := range listeners {
 				if admitted && !h.hears(s, channel) {
@@ -155,12 +178,13 @@ func (h *Hub) inUse(s *store.Store) bool {
 	return true
 }
 
-// watchSpares notices that a store which this router cannot reach has come into use.
-func (h *Hub) watchSpares(ctx context.Context) {
-	for ; ctx.Err() == nil; sleep.For(ctx, store.Lease/2) {
+// watch looks after the stores that this router cannot reach, since those may be in use or come into use.
+func (h *Hub) watch(ctx context.Context) {
+	const step = store.Lease / 2
+	for ; ctx.Err() == nil; sleep.For(ctx, step) {
 		h.mu.Lock()
-		for s := range h.spare {
-			h.inUse(s)
+		for _, s := range h.stores.All() {
+			h.watchReach(s, step)
 		}
 		h.mu.Unlock()
 	}
@@ -184,7 +208,7 @@ func (h *Hub) follow(ctx context.Context, s *store.Store) {
 		if err != nil {
 			return
 		}
-		c, f := g.ConnConfig(), &feed{lost: make(chan struct{}), senders: map[uint32]claim{}, channels: map[string]bool{}, changed: map[string]bool{}}
+		c, f := g.ConnConfig(), &feed{store: s, lost: make(chan struct{}), senders: map[uint32]claim{}, channels: map[string]bool{}, changed: map[string]bool{}}
 		c.OnNotification = func(_ *pgconn.PgConn, n *pgconn.Notification) { h.hear(f, n) }
 		if conn, err := pgx.ConnectConfig(ctx, c); err == nil {
 			h.feed(ctx, s, f, conn)
@@ -201,7 +225,10 @@ func (h *Hub) feed(ctx context.Context, s *store.Store, f *feed, conn *pgx.Conn)
 	for first := true; ctx.Err() == nil && !conn.IsClosed(); first = false {
 		waiting, wake := context.WithCancel(ctx)
 		h.mu.Lock()
-		h.inUse(s) // before it hears more, which may be too late
+		used := h.inUse(s) // before it hears more, which may be too late
+		if first && used {
+			h.noteGaps(f)
+		}
 		if first {
 			for channel := range h.listeners {
 				f.changed[channel] = true
@@ -210,6 +237,7 @@ func (h *Hub) feed(ctx context.Context, s *store.Store, f *feed, conn *pgx.Conn)
 		script, added := h.changesOf(f)
 		h.feeds[s], f.wake = f, wake
 		round, isAsked := f.asked, f.flushed < f.asked
+		gaps, isDue := len(f.gaps), len(f.gaps) > 0 || used && !f.reviewed
 		h.mu.Unlock()
 		var err error
 		switch {
@@ -217,6 +245,8 @@ func (h *Hub) feed(ctx context.Context, s *store.Store, f *feed, conn *pgx.Conn)
 			if _, err = conn.Exec(ctx, script); err == nil {
 				h.noteListening(f, added)
 			}
+		case isDue:
+			err = h.review(ctx, f, conn, gaps)
 		case isAsked:
 			err = h.flush(ctx, f, conn, round)
 		default:
@@ -267,22 +297,4 @@ func (h *Hub) deliver(n *pgconn.Notification) {
 	for l := range h.listeners[n.Channel] {
 		l.Notify(n)
 	}
-}
-
-func (h *Hub) lose(s *store.Store) {
-	h.mu.Lock()
-	defer h.mu.Unlock()
-	if f := h.feeds[s]; f != nil && h.inUse(s) {
-		for _, n := range f.heard {
-			h.deliver(n.Notification)
-		}
-		f.flushed = f.asked
-		signal(h.flushed)
-		for channel := range f.channels {
-			for l := range h.listeners[channel] {
-				l.Missed(s)
-			}
-		}
-	}
-	delete(h.feeds, s)
 }

@@ -44,7 +44,7 @@ type heard struct {
 func (h *Hub) hear(f *feed, n *pgconn.Notification) {
 	h.mu.Lock()
 	defer h.mu.Unlock()
-	if n.Channel == senderChannel {
+	if h.noteHeard(f); n.Channel == senderChannel {
 		f.hearClaim(n.Payload)
 		return
 	}
@@ -186,6 +186,9 @@ func (h *Hub) deliverOnceFlushed(asked []*feed, began time.Time) bool {
 	}
 	var turns []turn
 	for _, f := range h.feeds {
+		if len(f.gaps) > 0 {
+			continue
+		}
 		f.stampByClaims()
 		at, due := began.UnixMicro(), false
 		for _, n := range slices.Backward(f.heard) { // each was committed before those that follow it

@@ -4,7 +4,32 @@ import (
 	"slices"
 
 	"cleave/internal/router/txn"
+	"cleave/internal/sql/catalog"
+	"cleave/internal/store"
 )
+
+// ForetellNotifications must succeed before the participants commit, or listeners could outlast a failover that has lost those.
+func (s *Session) ForetellNotifications(participants ...*txn.Participant) error {
+	for _, p := range participants {
+		if p.Conn() != nil && (*s.Tx.Notifies.Of(p) || *s.Tx.Obscure.Of(p)) {
+			if err := s.Hub.Foretell(s.Tx.Context(), p.Store); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+// ownsNotifyingTable says whether a direct client's write of a store may fire a trigger that notifies.
+func (r *Shared) ownsNotifyingTable(at *store.Store) bool {
+	v := r.Tracker.Latest()
+	return v.Catalog == nil || v.Catalog.Notifies && slices.ContainsFunc(v.Catalog.Relations, func(rel *catalog.Relation) bool {
+		return v.Place(rel.Root.Group).Store == at && slices.ContainsFunc(rel.Triggers, func(t *catalog.Trigger) bool {
+			does := v.Analyzer.Routine(t.Function, []string{"pg_catalog", rel.Schema, "public"})
+			return t.Function.Schema != "cleave" && (does.Notifies || does.Opaque)
+		})
+	})
+}
 
 // ClaimNotifications comes before the participants commit, and returns what follows that. Listeners will know
 // what they have sent by the process id that the session was told last. Final says that only their own commits are left to run.

@@ -214,7 +214,7 @@ func (s *Session) LateTriggers(rel *catalog.Relation) (plans []*analyze.Plan) {
 // Init readies a session that has not logged in. Its transactions borrow their connections through lender.
 func (s *Session) Init(r *Shared, lender txn.Session, sink wire.Sink) {
 	s.Shared, s.Env = r, &Env{}
-	s.Tx.Tx, s.Tx.Notifies = r.Transactions.New(lender, sink), NewByStore[bool](s)
+	s.Tx.Tx, s.Tx.Notifies, s.Tx.Obscure = r.Transactions.New(lender, sink), NewByStore[bool](s), NewByStore[bool](s)
 }
 
 // ForgetTransaction is the last step of every transaction.
@@ -227,6 +227,7 @@ func (s *Session) ForgetTransaction(committed bool) {
 	tx.Forget()
 	if !tx.Plain {
 		tx.Notifies.Clear()
+		tx.Obscure.Clear()
 	}
 	tx.block = block{}
 }

@@ -26,6 +26,7 @@ type Transaction struct {
 	*txn.Tx
 	block
 	Notifies ByStore[bool] // the participant may have sent a notification
+	Obscure  ByStore[bool] // it has run code that could, although nothing points to that
 	Nesting  int           // of the statements whose stored code the router is running
 }
 

@@ -40,6 +40,7 @@ with cluster("shared,s1", nodes=1) as c:
     c.resume()
     time.sleep(2)
     client.execute("INSERT INTO jobs VALUES (2)")
-    time.sleep(0.5)
-    alive = answer(worker, "SELECT 1") == [(1,)]
-    verdict(heard == ["1", "2"] or not alive, f"jobs 1 and 2 were committed after LISTEN; the listener heard {heard}, and its session is {'open' if alive else 'closed'}")
+    deadline = time.monotonic() + 60
+    while (alive := answer(worker, "SELECT 1") == [(1,)]) and "2" not in heard and time.monotonic() < deadline:
+        time.sleep(0.1)
+    verdict(heard == ["1", "2"] or not alive and heard in ([], ["1"]), f"jobs 1 and 2 were committed after LISTEN; the listener heard {heard}, and its session is {'open' if alive else 'closed'}")

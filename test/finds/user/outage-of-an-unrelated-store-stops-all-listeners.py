@@ -1,12 +1,8 @@
 #!/usr/bin/python3
-# Expected to fail.
 """While any seeded store is down, no client can LISTEN. A job queue, its NOTIFY and its worker all stay in the first store, and the store
 that is down holds one unrelated table and no stored code that notifies. The worker is disconnected (57P02), and each new LISTEN waits
 10 s and gets 40001, for as long as the outage lasts, while jobs go on being queued. Breaks T11: "Other work goes on, except for schema
 changes and writes to tables with a commit in doubt". The script lets the worker reconnect, and asks only that it can then hear a job.
-
-Cause: internal/router/notify/hub.go: lose ends every listener when any seeded store's connection is lost, and admit takes a new one only
-once every seeded store hears its channel.
 """
 import pathlib
 import select
