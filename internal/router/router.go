@@ -143,6 +143,7 @@ func (r *Router) Stores() *store.Set { return r.shared.Stores }
 
 // ServeHotRows has a coordinator's server keep the routers' queue, and their draws.
 func (r *Router) ServeHotRows(server *rpc.Server) {
+	server.Hears = r.coordinators.Hears
 	r.hot.ServeQueue(server)
 	r.shared.Transactions.ServeDraws(server)
 }

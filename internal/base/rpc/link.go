@@ -19,6 +19,9 @@ const protocol = "cleave-rpc/1"
 // ofFormat ends a method's name, so a message is never read by a version that might take it to mean something else.
 var ofFormat = fmt.Sprint("@", format.Present)
 
+// coordinatorMark goes before a coordinator's name in a ping, which then asks whether the server hears that one.
+const coordinatorMark = "\x00"
+
 // MaxMessage is the size of the largest request or reply.
 const MaxMessage = 64 << 20
 
@@ -28,6 +31,7 @@ const headerSize = 13
 const (
 	kindPing    = 'P' // names a store on each line; the answer holds a byte for each: 0 unless the server reaches it, and then its format
 	kindCall    = 'C' // the method's name, a zero, the request
+	kindRelay   = 'T' // names a coordinator, for which all that follows is meant
 	kindReply   = 'R'
 	kindPgError = 'G' // as JSON
 	kindError   = 'E'
@@ -70,16 +74,21 @@ func (l *link) send(kind byte, call uint64, pieces ...[]byte) {
 	if l.closed {
 		return
 	}
-	start := len(l.out)
-	l.out = binary.BigEndian.AppendUint64(append(l.out, 0, 0, 0, 0, kind), call)
-	for _, p := range pieces {
-		l.out = append(l.out, p...)
-	}
-	binary.BigEndian.PutUint32(l.out[start:], uint32(len(l.out)-start-headerSize))
+	l.out = appendFrame(l.out, kind, call, pieces...)
 	select {
 	case l.wake <- struct{}{}:
 	default:
 	}
+}
+
+func appendFrame(out []byte, kind byte, call uint64, pieces ...[]byte) []byte {
+	start := len(out)
+	out = binary.BigEndian.AppendUint64(append(out, 0, 0, 0, 0, kind), call)
+	for _, p := range pieces {
+		out = append(out, p...)
+	}
+	binary.BigEndian.PutUint32(out[start:], uint32(len(out)-start-headerSize))
+	return out
 }
 
 func (l *link) write() {

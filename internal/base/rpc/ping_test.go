@@ -20,7 +20,7 @@ func TestOnlyARouterThatWakesLateWaitsLongerForAnAnswer(t *testing.T) {
 	} {
 		var unanswered atomic.Int32
 		sent := 0
-		pingUntilSilent(&unanswered, func() (late, goOn bool) {
+		countSilence(&unanswered, timing.MostUnanswered, func() (late, goOn bool) {
 			if sent++; sent <= c.answered {
 				unanswered.Store(0)
 			}

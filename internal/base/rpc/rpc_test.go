@@ -32,7 +32,12 @@ type coordinator struct {
 func start(t testing.TB, count int) (*config.Cluster, []*coordinator) {
 	c := &config.Cluster{Secret: secret.New()}
 	var all []*coordinator
-	for i := range count {
+	listeners := make([]net.Listener, count)
+	for i := range listeners {
+		listeners[i] = listen(t)
+		c.Coordinators = append(c.Coordinators, config.Process{Name: fmt.Sprint(i), Addr: listeners[i].Addr().String()})
+	}
+	for i, listener := range listeners {
 		name, co := fmt.Sprint(i), &coordinator{entered: make(chan struct{}, 1)}
 		s := rpc.NewServer(c, func(string) bool {
 			co.frozen.RLock()
@@ -51,14 +56,20 @@ func start(t testing.TB, count int) (*config.Cluster, []*coordinator) {
 			<-t.Context().Done()
 			return nil, ctx.Err()
 		})
-		listener, err := net.Listen("tcp", "127.0.0.1:0")
-		require.NoError(t, err)
+		s.Hears = open(t, c).Hears
 		var ctx context.Context
 		ctx, co.kill = context.WithCancel(t.Context())
 		go s.Serve(ctx, listener)
-		c.Coordinators, all = append(c.Coordinators, config.Process{Name: name, Addr: listener.Addr().String()}), append(all, co)
+		all = append(all, co)
 	}
 	return c, all
+}
+
+func listen(t testing.TB) net.Listener {
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	require.NoError(t, err)
+	t.Cleanup(func() { _ = listener.Close() })
+	return listener
 }
 
 func open(t testing.TB, c *config.Cluster) *rpc.Client {
@@ -131,6 +142,35 @@ func TestClientMovesOnAndComesBack(t *testing.T) {
 	name, err := client.Call(t.Context(), rpc.AnyStore, "name", nil)
 	require.NoError(t, err)
 	require.Equal(t, "0", string(name))
+}
+
+func TestARouterThatCannotReachTheKeeperGoesThroughAnother(t *testing.T) {
+	t.Parallel()
+	c, all := start(t, 2)
+	cutOff := *c
+	cutOff.Coordinators = slices.Clone(c.Coordinators)
+	cutOff.Coordinators[0].Addr = listen(t).Addr().String() // which never answers
+	client := open(t, &cutOff)
+	awaitKeeper := func(want string) {
+		require.Eventually(t, func() bool {
+			p, _ := client.Keeper()
+			if p == nil {
+				return false
+			}
+			name, _ := p.Call(t.Context(), "name", nil)
+			return string(name) == want
+		}, time.Minute, 5*time.Millisecond)
+	}
+	awaitKeeper("0")
+	require.False(t, client.Hears("0"), "it is no witness itself")
+	all[0].frozen.Lock()
+	awaitKeeper("1")
+	all[0].frozen.Unlock()
+	awaitKeeper("0")
+	all[0].kill()
+	awaitKeeper("1")
+	all[1].kill()
+	require.Eventually(t, func() bool { p, settled := client.Keeper(); return p == nil && settled }, time.Minute, 5*time.Millisecond)
 }
 
 func TestStoresAreKnownByNameWhileOneIsTakenOut(t *testing.T) {

@@ -2,10 +2,12 @@ package rpc
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"crypto/tls"
 	"encoding/json"
 	"errors"
+	"io"
 	"log/slog"
 	"net"
 	"strings"
@@ -17,16 +19,11 @@ import (
 	"cleave/internal/base/config"
 	"cleave/internal/base/contain"
 	"cleave/internal/base/format"
-	"cleave/internal/base/sleep"
 	"cleave/internal/base/socket"
+	"cleave/internal/base/timing"
 )
 
-const (
-	handshakeTimeout = 5 * time.Second
-	// maxSilent ends the connection of a router that has stopped, and with it all that its calls hold. It counts
-	// periods of pingEvery, and not the time, so that a coordinator that was itself stalled blames nobody.
-	maxSilent = 6
-)
+const handshakeTimeout = 5 * time.Second
 
 // Handler answers one call, on a goroutine of its own, and may keep the request. Its context ends when the caller's
 // connection does. A *pgconn.PgError that it returns, unwrapped, reaches the caller as such. A panic becomes
@@ -35,14 +32,18 @@ type Handler func(ctx context.Context, request []byte) ([]byte, error)
 
 // Server is a coordinator's end.
 type Server struct {
-	tls      *tls.Config
-	reaches  func(store string) bool
-	handlers map[string]Handler
+	// Hears, if it is set before Serve, says whether this process hears another coordinator.
+	Hears func(name string) bool
+
+	coordinators []config.Process
+	tls          *tls.Config
+	reaches      func(store string) bool
+	handlers     map[string]Handler
 }
 
 // NewServer returns a server with no methods. Reaches says whether this process can use a store now.
 func NewServer(c *config.Cluster, reaches func(store string) bool) *Server {
-	return &Server{tls: tlsConfig(c), reaches: reaches, handlers: map[string]Handler{}}
+	return &Server{Hears: func(string) bool { return false }, coordinators: c.Coordinators, tls: tlsConfig(c), reaches: reaches, handlers: map[string]Handler{}}
 }
 
 // Handle adds a method. Call it before Serve.
@@ -74,10 +75,12 @@ func (s *Server) serve(ctx context.Context, conn *tls.Conn) {
 	err := conn.HandshakeContext(greeting)
 	done()
 	var silent atomic.Int32
+	watching, stopWatching := context.WithCancel(ctx)
+	defer stopWatching()
 	go func() {
-		for silent.Add(1) <= maxSilent && sleep.ToBeat(ctx, pingEvery) {
+		if countSilence(&silent, timing.RouterSilence, func() (late, goOn bool) { return beat(watching) }) {
+			cancel() // and with it all that the router's calls hold
 		}
-		cancel()
 	}()
 	for spare := make(chan frame); err == nil; {
 		var f frame
@@ -86,6 +89,9 @@ func (s *Server) serve(ctx context.Context, conn *tls.Conn) {
 		case err != nil:
 		case f.kind == kindPing:
 			l.send(kindPing, 0, s.reach(string(f.body)))
+		case f.kind == kindRelay:
+			stopWatching() // the far end does that
+			err = cmp.Or(s.relay(ctx, l, string(f.body)), io.EOF)
 		default:
 			select {
 			case spare <- f:
@@ -115,7 +121,8 @@ func (s *Server) work(ctx context.Context, l *link, f frame, spare <-chan frame)
 // reach answers in the caller's order, since each process has its own numbers for the stores.
 func (s *Server) reach(asked string) (flags []byte) {
 	for name := range strings.SplitSeq(asked, "\n") {
-		if flags = append(flags, 0); s.reaches(name) {
+		coordinator, isOne := strings.CutPrefix(name, coordinatorMark)
+		if flags = append(flags, 0); isOne && s.Hears(coordinator) || !isOne && s.reaches(name) {
 			flags[len(flags)-1] = format.Present
 		}
 	}

@@ -45,15 +45,12 @@ const reportWait = time.Second
 
 // Report tells a queue of rows that a transaction has locked, and returns the name of the note that it must leave.
 func (c *Client) Report(ctx context.Context, t *Txn, store int, locked Locked) []byte {
-	at := t.at
-	if at == nil {
-		at = c.own
-		if peer := c.coordinators.Choose(store); peer != nil {
-			at = peer
-		}
-	}
 	ctx, cancel := context.WithTimeout(ctx, reportWait)
 	defer cancel()
+	at := t.at
+	if at == nil {
+		at = c.choose(ctx, []int{store})
+	}
 	var reply Reply
 	if text, err := at.Call(ctx, method, encode(&Request{Txn: t.id, Locked: &locked})); err != nil || decoding.Unmarshal(text, &reply) != nil {
 		reply.Queue = "" // so every queue will heed the note

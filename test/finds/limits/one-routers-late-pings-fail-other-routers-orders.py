@@ -1,5 +1,4 @@
 #!/usr/bin/python3
-# Expected to fail, by a race.
 """One router hears nothing from the first coordinator for 0.5 s. An open order on ANOTHER router, which has lost nothing, then gets 40001.
 
 This forces what was seen among many routers with no fault. Just after a flip had backed off, 36 routers were writing their rehearsals again on busy cores.
@@ -10,6 +9,7 @@ Cause: Peer.ping in internal/base/rpc/client.go gives a coordinator up after 400
 Its batch changes the row, so row.observe in internal/hot/queue/row.go passes every ticket that the first coordinator has given for it.
 """
 import contextlib
+import os
 import re
 import socket
 import subprocess
@@ -69,9 +69,12 @@ with cluster("shared", nodes=1) as c:
             flowing.clear()
         time.sleep(0.6)
         theirs = [second(sql, 0.5) for sql in (*ORDER, "COMMIT")][-1]
-        flowing.set()
+        if os.environ.get("FOR_GOOD"):
+            time.sleep(2)
+        else:
+            flowing.set()
         got = open_order("COMMIT").result(), theirs.result()
     finally:
         flowing.set()
         router.kill()
-    verdict(got[0] == "COMMIT", f"expected the well router's order to commit, got {got[0]}; the late router's got {got[1]}")
+    verdict(got[0] == "COMMIT" and (got[1] == "COMMIT" or not os.environ.get("FOR_GOOD")), f"expected the well router's order to commit, got {got[0]}; the late router's got {got[1]}")
