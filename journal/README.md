@@ -25,6 +25,8 @@ One entry for each design decision: the problem, the options with their numbers,
 | [open-in-moves](open-in-moves.md) | What is still open in moves and stores, and what was tried? |
 | [crowds](crowds.md) | How does a flip get past a queue that no hold can drain? |
 | [mixed-traffic](mixed-traffic.md) | What did writes wait for in a large schema under mixed traffic? |
+| [lines](lines.md) | How can a hot row's line keep all its waiters, and leave room for flips and other work? |
+| [keeper](keeper.md) | Who decides which coordinator keeps the queue? |
 | [renewals](renewals.md) | How does a slow order keep its place at a hot row? |
 | [slack](slack.md) | What if a failover falls in a flip? |
 | [felt-migrations](felt-migrations.md) | Why do other tables feel a migration? |

@@ -1,5 +1,7 @@
 # A flip beside an overloaded row
 
+Nobody is refused any more: see [lines](lines.md).
+
 ## Problem
 
 `locking-long` was offered 1,500 orders/s from 384 clients, where its rows serve about 245. Every client then waits in the hot rows' queue for up to 1.3 s,

@@ -51,7 +51,7 @@ Nearly all failures came of flips. A row that falls behind collects an applicati
 | --- | --- |
 | Waiting holders leave their groups, and take their deferred inserts to the new owner | Each answer was checked against one store's disturbances, sequences and claims. Not built. |
 | **One that has written nothing waits outside its groups** | Chosen. A flip does not notice it. |
-| **The others wait [at their first statement](../internal/hot/entrance.go) while the queue is long** | Chosen. The row is as busy with 120 ms of queue as with a second. All orders share the wait, so with 128 connections it is 200 ms. |
+| **The others wait [at their first statement](lines.md) while the queue is long** | Chosen. The row is as busy with 120 ms of queue as with a second. All orders share the wait, so with 128 connections it is 200 ms. |
 | Open that door whenever the oldest wait is short | Not built. The wait shows 100 ms late, by when the whole pool is inside again. So it goes by the number that wait, times their recent pace. |
 
 That door had been turned down because a router cannot tell at the first statement who will queue. It need not. It holds back only statements after which an eighth of the transactions have lately locked a hot row, so a blind sale with a few holders is left alone.

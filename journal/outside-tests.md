@@ -133,7 +133,7 @@ These are left, and have no script:
   One `MERGE` gave another row's error. Its join may have had another order, and with nested loops alone none did.
 - A procedure that commits a dynamic `LOCK` gets `0A000` if an unused argument names another store's table. Two other needless refusals were fixed.
   That fix let `LOCK a, ONLY b` and `LOCK a *` take the placeholder again, which is mended. A comment inside the `LOCK` still would, by reading.
-- By reading, a checkout's second at [the entrance](../internal/hot/entrance.go) can be followed by a flip's stall and the wait for its row. That leaves P5 a second for both, and too little for a failover.
+- By reading, a checkout's second at [the entrance](lines.md) can be followed by a flip's stall and the wait for its row. That leaves P5 a second for both, and too little for a failover.
   It needs holders that are far behind. It was not timed.
 
 **Every pass found new bugs, so more are to be expected.** No record of 500 faults has been made after the last fix. Nobody has tried monotonic clocks that drift.

@@ -23,13 +23,12 @@ New orders for the row of a slow one wait before they get a ticket, so they hold
 | `ticketPatience`, `latePatience` | They run from the last renewal. |
 | `longHold`, 250 ms | It no longer costs a ticket its place that a guest is slow, or that one look at a row has failed. |
 | `memberPatience`, 10 s | The router asks again. A prepared member cannot outlast its id, which lives for 60 s. So after 30 s the slow order is passed, and not all those behind it. |
-| `crowdPatience`, `backlogPatience` | They spare those who have waited for one slow client. They stay for [overload](crowds.md), since an unbounded queue takes every connection of the application's and defeats a flip. |
+| `crowdPatience`, `backlogPatience` | They spare those who have waited for one slow client. They have [since gone](lines.md). |
 | `watchWait`, 1 s | It stays. A watch waits for any open writer of the orders' tables, for which one PostgreSQL would not make an order wait. |
 
 ## What is left
 
 - A statement whose rows only its store can tell waits 1 s for the table's tickets, and then passes the slow ones that it meets. To wait on would let one idle client stop every row of the table.
-- A rehearsal or a wait for a connection that takes over 1-5 s is not renewed, because it looks like a fault.
 - In a deadlock through the queue, the victim gets `40001` where PostgreSQL gives `40P01`.
 
 **Cost.** An abandoned order now stops its rows until its session ends, as in PostgreSQL. Each such transaction has a goroutine with a timer, which was not timed.

@@ -1,7 +1,7 @@
 package hot
 
 import (
-	"sync"
+	"context"
 	"sync/atomic"
 	"time"
 
@@ -19,11 +19,11 @@ const (
 )
 
 // Door limits how many transactions a router defers at a time, once the batches have had a backlog for long. More
-// would only make every answer late. The limit settles where the batches are just full, and goes when nobody meets it.
+// would only slow them all down, so the rest wait outside. The limit settles where the batches are just full, and goes when nobody meets it.
 type Door struct {
 	Occupied atomic.Bool // someone is inside
 
-	mu           sync.Mutex
+	waiters
 	inside       int
 	limit        float64 // 0 for none
 	backlogSince time.Time
@@ -33,22 +33,22 @@ type Door struct {
 	flood        flood
 }
 
-// Enter counts a transaction in until Leave, or returns false.
-func (d *Door) Enter() bool {
-	d.mu.Lock()
-	defer d.mu.Unlock()
+// Await counts a transaction in until Leave, in order of arrival. An urgent one does not wait.
+func (d *Door) Await(ctx context.Context, urgent bool) error { return d.await(ctx, d, urgent) }
+
+func (d *Door) hasRoom() bool {
 	if d.limit > 0 && float64(d.inside) >= d.limit && time.Since(d.notedAt) <= calmFor {
 		d.refusedAt = time.Now()
 		return false
 	}
-	if !d.flood.admits(d.inside, time.Now()) {
-		return false
-	}
+	return d.flood.admits(d.inside, time.Now())
+}
+
+func (d *Door) admit() {
 	d.inside++
 	d.Occupied.Store(true)
 	copy(d.entered[1:], d.entered[:])
 	d.entered[0] = time.Now()
-	return true
 }
 
 // Crowded says whether more than a crowd are inside, and came in a rush. A trickle piles up too in any stall.
@@ -65,13 +65,14 @@ func (d *Door) Inside() int {
 	return d.inside
 }
 
-// Leave undoes Enter.
+// Leave undoes Await.
 func (d *Door) Leave() {
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	d.inside--
 	d.Occupied.Store(d.inside > 0)
 	d.flood.leave(time.Now())
+	d.serve(d)
 }
 
 // Waiting counts those inside whose client is waiting for an answer, up or down.

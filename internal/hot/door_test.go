@@ -1,6 +1,7 @@
 package hot
 
 import (
+	"context"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -9,6 +10,13 @@ import (
 
 	"cleave/internal/base/timing"
 )
+
+// enters does not wait.
+func enters(d *Door) bool {
+	ctx, cancel := context.WithCancel(context.Background())
+	cancel()
+	return d.Await(ctx, false) == nil
+}
 
 func TestDoorClosesOnlyOnAStandingBacklog(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
@@ -19,24 +27,24 @@ func TestDoorClosesOnlyOnAStandingBacklog(t *testing.T) {
 			}
 		}
 		for range 100 {
-			require.True(t, d.Enter())
+			require.True(t, enters(&d))
 		}
 		backlogFor(2 * time.Second)
 		d.Note(false)
 		backlogFor(2 * time.Second)
-		require.True(t, d.Enter(), "a failover leaves a backlog too")
+		require.True(t, enters(&d), "a failover leaves a backlog too")
 
 		backlogFor(2 * time.Second)
-		require.False(t, d.Enter())
+		require.False(t, enters(&d))
 		for range 20 {
 			d.Leave()
 		}
-		require.True(t, d.Enter())
+		require.True(t, enters(&d))
 
 		time.Sleep(2 * calmFor)
 		d.Note(false)
 		for range 1000 {
-			require.True(t, d.Enter())
+			require.True(t, enters(&d))
 		}
 	})
 }
@@ -50,7 +58,7 @@ func TestDoorForgetsTheBacklogOfAnEarlierRush(t *testing.T) {
 		}
 		d.Note(true)
 		for range 1000 {
-			require.True(t, d.Enter())
+			require.True(t, enters(&d))
 		}
 	})
 }
@@ -61,7 +69,7 @@ func TestATrickleThatPilesUpIsNoCrowd(t *testing.T) {
 		enter := func(every time.Duration) {
 			for range 20 {
 				time.Sleep(every)
-				d.Enter()
+				enters(&d)
 			}
 		}
 		enter(30 * time.Millisecond)
@@ -72,14 +80,14 @@ func TestATrickleThatPilesUpIsNoCrowd(t *testing.T) {
 	})
 }
 
-// sale offers orders to a door, behind which 2,000 a second are served after a first stall. It returns how many were refused, and the
+// sale offers orders to a door, behind which 2,000 a second are served after a first stall. It returns how many found it closed, and the
 // longest wait in its second half.
 func sale(perSecond int, stall time.Duration) (refused int, longest time.Duration) {
 	var d Door
 	var queue []time.Time
 	for start := time.Now(); time.Since(start) < 10*time.Second; time.Sleep(10 * time.Millisecond) {
 		for range perSecond / 100 {
-			if !d.Enter() {
+			if !enters(&d) {
 				refused++
 				continue
 			}
@@ -96,12 +104,34 @@ func sale(perSecond int, stall time.Duration) (refused int, longest time.Duratio
 	return refused, longest
 }
 
-func TestDoorShedsAFloodButNotTheBacklogOfAStall(t *testing.T) {
+func TestDoorKeepsOutAFloodButNotTheBacklogOfAStall(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		refused, longest := sale(6000, 0)
 		require.InDelta(t, 40_000, refused, 1000)
 		require.Less(t, longest, 500*time.Millisecond)
 		refused, _ = sale(1400, 1500*time.Millisecond)
 		require.Zero(t, refused)
+	})
+}
+
+func TestThoseWhomAQuotaKeepsOutGetInByTurns(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		q, entered := &Quota{Most: 2}, make(chan int, 5)
+		q.Served(200 * time.Millisecond)
+		for n := range 5 {
+			go func() {
+				if q.Await(t.Context()) == nil {
+					entered <- n
+				}
+			}()
+			synctest.Wait()
+		}
+		require.Len(t, entered, 2)
+		q.Leave()
+		synctest.Wait()
+		require.Equal(t, []int{0, 1, 2}, []int{<-entered, <-entered, <-entered})
+		require.Empty(t, entered)
+		time.Sleep(2 * time.Second)
+		require.Len(t, entered, 2, "the line no longer moves")
 	})
 }

@@ -57,7 +57,8 @@ func (f *flood) admits(inside int, now time.Time) bool {
 	for _, step := range f.steps {
 		came, left = came+step.came, left+step.left
 	}
-	crowded := f.waiting >= floodWaiter && inside >= max(left/2, 2*floodWaiter)
+	// If nobody leaves, they may be waiting for one who is outside.
+	crowded := f.waiting >= floodWaiter && inside >= max(left/2, 2*floodWaiter) && now.Sub(f.lastLeft) < timing.OverloadAfter
 	if !crowded || inside <= max(came, floodCrowd) {
 		f.behindSince = now
 	}

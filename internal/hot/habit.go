@@ -26,7 +26,6 @@ type Habit struct {
 	precedes atomic.Pointer[[]string] // the tables whose rows they update next; nil until one has got that far, or ended
 	underWay atomic.Int32
 	waiting  atomic.Uint32 // in Await
-	holders  atomic.Int32  // the recent share of those that have locked a hot row, out of wholeShare
 	Visits
 	Spread Spread
 
@@ -97,21 +96,6 @@ func (h *Habit) Enter() { h.underWay.Add(1) }
 
 // Leave undoes Enter.
 func (h *Habit) Leave() { h.underWay.Add(-1) }
-
-const wholeShare = 1 << 10
-
-// Ended notes whether a transaction that began with the statement has locked a hot row.
-func (h *Habit) Ended(held bool) {
-	share := h.holders.Load()
-	if held {
-		h.holders.Store(share + (wholeShare-share)/64)
-	} else if share > 0 {
-		h.holders.Store(share - (share+63)/64)
-	}
-}
-
-// OftenHolds says whether an eighth of them do.
-func (h *Habit) OftenHolds() bool { return h.holders.Load() > wholeShare/8 }
 
 // Learn takes the Sequel of a transaction whose first update was this statement.
 func (h *Habit) Learn(s Sequel) {

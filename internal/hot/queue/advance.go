@@ -10,6 +10,8 @@ type pass struct {
 	number      uint64
 	holderAhead *txn // the first that waits for the row
 	queued      int  // holders that wait for it, or are about to
+	lined       int  // see linesOf
+	awaited     bool // by one that waits for Entry
 	members     int  // that wait for it
 	memberAhead bool // waits for it
 	readyAhead  bool // and holders are to let it go first
@@ -30,6 +32,7 @@ type advance struct {
 	inspections []string
 	hurried     bool // one of those is for a request that is not Patient
 	waiting     bool
+	inside      inside
 
 	unbatched int    // members
 	followers []*txn // those of them that could have their rows, and have found no place in a batch
@@ -40,7 +43,7 @@ func (q *Queue) Advance(now time.Time) (actions []Action, waiting bool) {
 	q.passes++
 	a := advance{Queue: q, now: now}
 	q.line = slices.DeleteFunc(q.line, func(t *txn) bool { return t.ended && t.batch == nil })
-	if a.markCrowds(); q.vacated == q.passes {
+	if q.vacated == q.passes {
 		a.promote()
 	}
 	a.survey()
@@ -52,7 +55,7 @@ func (q *Queue) Advance(now time.Time) (actions []Action, waiting bool) {
 			a.waiting = a.waiting || t.waits()
 		}
 		a.keepLikely(t)
-		if t.Want == Hold || t.Want == Approach || t.near && t.held == nil && now.Sub(t.since) < backlogPatience {
+		if t.Want == Hold || t.Want == Approach || t.near && t.held == nil && now.Sub(t.since) < nearFor {
 			for _, r := range t.rows {
 				a.visit(r).queued++
 			}
@@ -136,6 +139,8 @@ func (a *advance) serve(t *txn) {
 		a.answer(t, Granted)
 	case Outwait:
 		a.outwait(t)
+	case Entry:
+		a.letIn(t)
 	case nothing:
 	}
 }

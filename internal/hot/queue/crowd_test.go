@@ -1,6 +1,7 @@
 package queue
 
 import (
+	"maps"
 	"slices"
 	"testing"
 	"time"
@@ -9,43 +10,119 @@ import (
 	"github.com/stretchr/testify/require"
 )
 
-// serveCrowd has holders, and last a restock, ask for one row at once. Each keeps it for a while. It returns how many are refused,
-// the longest that any has waited, and the restock's verdict.
-func serveCrowd(holders int, keeps time.Duration) (refused int, longest time.Duration, restock Verdict) {
-	q, start, ends := New(), time.Unix(1e9, 0), map[ID]time.Time{}
-	for id := range holders + 1 {
-		q.Ask(start, ID(id), Request{Want: Hold, Rows: []string{"a", "b"}, Kind: uint32(id / holders)})
-	}
-	for now, left := start, holders+1; left > 0; now = now.Add(10 * time.Millisecond) {
-		for id, end := range ends {
-			if now.Equal(end) {
-				q.End(now, id)
-			}
-		}
-		actions, _ := q.Advance(now)
-		for _, action := range actions {
-			a := action.(Answer) //nolint:forcetypeassert // holders need no other
-			if left, longest, ends[a.ID] = left-1, now.Sub(start), now.Add(keeps); a.ID == ID(holders) {
-				restock = a.Verdict
-			} else if a.Verdict == Impatient {
-				refused++
-			}
-		}
-	}
-	return refused, longest, restock
+// rush is clients that each lock one row again and again, and keep it for a while.
+type rush struct {
+	*Queue
+	t       *testing.T
+	now     time.Time
+	keeps   time.Duration
+	flips   bool // they ask for Entry
+	last    ID
+	rows    map[ID]string
+	asked   map[ID]time.Time // for the row
+	ends    map[ID]time.Time
+	served  map[string]int
+	longest time.Duration // of the waits for a row that have ended
 }
 
-func TestOnlyACrowdThatItsRowsCannotServeIsRefused(t *testing.T) {
-	t.Parallel()
-	refused, longest, restock := serveCrowd(100, 100*time.Millisecond)
-	assert.InDelta(t, 86, refused, 1)
-	assert.Less(t, longest, 1500*time.Millisecond)
-	assert.Equal(t, Granted, restock)
+func newRush(t *testing.T, keeps time.Duration, rows map[string]int) *rush {
+	c := &rush{Queue: New(), t: t, now: time.Unix(1e9, 0), keeps: keeps, rows: map[ID]string{}, asked: map[ID]time.Time{}, ends: map[ID]time.Time{}}
+	for row, clients := range rows {
+		for range clients {
+			c.begin(row)
+		}
+	}
+	return c
+}
 
-	refused, _, _ = serveCrowd(100, 10*time.Millisecond)
-	assert.Zero(t, refused, "a crowd that fits")
-	refused, _, _ = serveCrowd(crowdAt-1, 100*time.Millisecond)
-	assert.Zero(t, refused, "too few for a crowd")
+func (c *rush) begin(row string) {
+	c.last++
+	if c.rows[c.last] = row; c.flips {
+		c.Ask(c.now, c.last, Request{Want: Entry})
+	} else {
+		c.hold(c.last)
+	}
+}
+
+func (c *rush) hold(id ID) {
+	c.asked[id] = c.now
+	c.Ask(c.now, id, Request{Want: Hold, Rows: []string{c.rows[id]}, Moving: true})
+}
+
+func (c *rush) run(length time.Duration) {
+	c.served, c.longest = map[string]int{}, 0
+	for end := c.now.Add(length); c.now.Before(end); c.now = c.now.Add(time.Millisecond) {
+		for _, id := range slices.Sorted(maps.Keys(c.ends)) {
+			if c.now.Equal(c.ends[id]) {
+				delete(c.ends, id)
+				c.End(c.now, id)
+				c.served[c.rows[id]]++
+				c.begin(c.rows[id])
+			}
+		}
+		actions, _ := c.Advance(c.now)
+		for _, action := range actions {
+			a := action.(Answer) //nolint:forcetypeassert // holders need no other
+			require.Equal(c.t, Granted, a.Verdict)
+			if asked, holds := c.asked[a.ID]; holds {
+				c.longest, c.ends[a.ID] = max(c.longest, c.now.Sub(asked)), c.now.Add(c.keeps)
+			} else {
+				c.hold(a.ID)
+			}
+		}
+	}
+}
+
+func TestALineThatMovesKeepsItsWaiters(t *testing.T) {
+	t.Parallel()
+	c := newRush(t, 100*time.Millisecond, map[string]int{"hot": 150, "quiet": 2})
+	c.run(20 * time.Second)
+	assert.InDelta(t, 15, c.longest.Seconds(), 0.5)
+	assert.InDelta(t, 198, c.served["hot"], 2)
+	assert.InDelta(t, 198, c.served["quiet"], 2)
+}
+
+func TestALineGetsShortAheadOfAFlipAndItsRowStaysBusy(t *testing.T) {
+	t.Parallel()
+	for _, keeps := range []time.Duration{5 * time.Millisecond, 20 * time.Millisecond, 50 * time.Millisecond} {
+		c := newRush(t, keeps, map[string]int{"hot": 100})
+		c.run(6 * time.Second)
+		require.Greater(t, c.longest, 450*time.Millisecond)
+		before := c.served["hot"]
+		c.flips = true
+		c.run(6 * time.Second)
+		c.run(6 * time.Second)
+		assert.Less(t, c.longest, 250*time.Millisecond, keeps)
+		assert.InEpsilon(t, before, c.served["hot"], 0.03, keeps)
+	}
+}
+
+func TestWhoPassesTheEntrance(t *testing.T) {
+	t.Parallel()
+	for name, want := range map[string]struct {
+		r      Request
+		stalls bool // the line, behind one client
+		over   bool // the flip
+		passes bool
+	}{
+		"any holder":             {},
+		"one for the same row":   {r: Request{Rows: []string{"hot"}}},
+		"one for another row":    {r: Request{Rows: []string{"quiet"}}, passes: true},
+		"one that has a timeout": {r: Request{Limit: time.Second}, passes: true},
+		"all, after the flip":    {over: true, passes: true},
+		"all, if nothing moves":  {stalls: true, passes: true},
+	} {
+		c := newRush(t, 100*time.Millisecond, map[string]int{"hot": 100})
+		if c.run(time.Second); want.stalls {
+			c.keeps = time.Hour
+		}
+		c.FlipIsNear = func() bool { return !want.over }
+		const id = 1 << 20
+		want.r.Want = Entry
+		c.Ask(c.now, id, want.r)
+		c.run(2 * time.Second)
+		assert.Equal(t, want.passes, !c.asked[id].IsZero(), name)
+	}
 }
 
 // grantedWithin has a holder that others may be waiting for ask for rows a and b. Meanwhile is called every millisecond.
@@ -96,22 +173,4 @@ func TestAHolderOfTwoRowsGetsToTheStoresDeadlockDetector(t *testing.T) {
 			q.Ask(now, 2000+last, Request{Want: Hold, Rows: []string{"b"}})
 		}))
 	})
-}
-
-func TestALastingOverloadIsRefusedQuickly(t *testing.T) {
-	t.Parallel()
-	s := simulate(*firstSeed, scenario{rates: map[string]int{"holder": 600}, hotRows: 1, slowness: 4, duration: 6 * time.Second})
-	require.Empty(t, s.faults)
-	var early, late int
-	for _, r := range s.results {
-		switch came, served := r.asked.Sub(time.Unix(1e9, 0)), r.granted.Unix()-1e9; {
-		case came > 4*time.Second && r.took > map[bool]time.Duration{true: 400 * time.Millisecond, false: 100 * time.Millisecond}[r.committed]:
-			require.Fail(t, "it has waited too long", "%+v", r)
-		case r.committed && served == 1:
-			early++
-		case r.committed && served == 5:
-			late++
-		}
-	}
-	assert.InEpsilon(t, early, late, 0.1, "the row is as busy as with a long line")
 }

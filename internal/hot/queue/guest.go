@@ -146,10 +146,6 @@ func (a *advance) host(t *txn) bool {
 	}
 	if between && !crowded {
 		a.grant(t)
-		return true
-	}
-	if a.isSurplus(t) {
-		a.answer(t, Impatient)
 	}
 	return true
 }

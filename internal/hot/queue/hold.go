@@ -17,8 +17,6 @@ func (a *advance) hold(t *txn) {
 	switch {
 	case ready:
 		a.grant(t)
-	case a.isSurplus(t):
-		a.answer(t, Impatient)
 	case !t.mayBlockOthers() || !a.stalled(t):
 		if slices.ContainsFunc(t.rows, func(r *row) bool { return r.heldLong(t, a.now) || r.lingered }) && (!t.mayBlockOthers() || !a.isKeptOut(t)) {
 			a.keepPlace(t, func(r *row) bool { return r.heldByOthers(t) || r.lingered }) // its other rows are of use meanwhile
@@ -37,12 +35,9 @@ func (a *advance) hold(t *txn) {
 
 // approach lets a holder wait with no connection to any store, and still be ready when its turn comes.
 func (a *advance) approach(t *txn) {
-	switch {
-	case !slices.ContainsFunc(t.rows, func(r *row) bool { return r.queued >= nearAt }) || t.mayBlockOthers() && a.stalled(t):
+	if !slices.ContainsFunc(t.rows, func(r *row) bool { return r.queued >= nearAt }) || t.mayBlockOthers() && a.stalled(t) {
 		t.near, t.since = true, a.now
 		a.answer(t, Granted)
-	case a.isSurplus(t):
-		a.answer(t, Impatient)
 	}
 }
 
@@ -151,7 +146,6 @@ func (a *advance) grant(t *txn) {
 	}
 	if t.held == nil {
 		t.heldSince = a.now
-		a.grants++
 	}
 	had := len(t.held)
 	for i, name := range t.Rows {
@@ -171,7 +165,6 @@ func (a *advance) grant(t *txn) {
 		if !slices.Contains(t.held, r) {
 			r.lockedLater = len(t.held) > had
 			t.held, r.holders, r.seen = append(t.held, r), append(r.holders, t), a.now
-			r.served.holders++
 		}
 		if !t.Last && !t.Falters && !slices.Contains(t.visits, r) {
 			r.overtake(t)

@@ -5,8 +5,8 @@
 // others. A holder needs the row's true value, and locks it in the store once the queue has granted it the row. So
 // nobody waits for a hot row inside PostgreSQL, which serves a crowd slowly and not in order, and the two take turns.
 //
-// A row serves a hundred times as many members as holders. So members pass a backlog of holders, and in a sale the
-// holders that the row cannot serve are refused. So are those of a crowd that is too large for its rows.
+// A row serves a hundred times as many members as holders. So members pass a backlog of holders. Those wait for
+// as long as that takes, as they would in PostgreSQL.
 //
 // The queue is no lock. A batch still locks its rows in the store and checks every answer, and whoever does not ask
 // the queue, a foreigner, only delays it. But an update is also a mutex, and one that is deferred takes effect later
@@ -41,13 +41,8 @@ const (
 	longHold             = 250 * time.Millisecond
 	dueAfter             = 75 * time.Millisecond // a member lets holders go first for this long
 	yieldEach, mostYield = 8 * time.Millisecond, 150 * time.Millisecond
-	backlogPatience      = 1700 * time.Millisecond // of a holder in a sale
-	saleRate             = 100                     // members a second at one row
-	backlogAt            = 10                      // holders that have had the row during such a wait
-	crowdPatience        = 1300 * time.Millisecond // of a holder in a crowd, with up to mostSpent of its earlier statements
-	mostSpent            = time.Second
-	crowdAt              = 48 // holders of one kind that wait
-	nearAt               = 4  // holders that wait ahead
+	nearFor              = 1700 * time.Millisecond // an Approach keeps its place
+	nearAt               = 4                       // holders that wait ahead
 
 	reinspectEvery = 5 * time.Millisecond
 	freshFor       = 25 * time.Millisecond // is the news that a row is free, for a client with a lock_timeout
@@ -82,6 +77,7 @@ const (
 	Draw          // a ticket's turn at some sequences, until Drawn
 	Interest      // that an Outwait waits for it at the rows, until End
 	Outwait       // an answer once the earlier interests in the rows have ended
+	Entry         // an answer once a flip could wait for one more holder. Any rows are all that it is likely to want.
 )
 
 // Request is an event from a transaction.
@@ -97,14 +93,12 @@ type Request struct {
 	Taken bool // of Free: it has just seen one of the rows locked
 	Drops bool // of Claim: it gives the values up
 
-	Limit time.Duration // of Roam: after this long it is told the rows that it waits for, unless that is 0
+	Limit time.Duration // of Roam: after this long it is told the rows that it waits for, unless that is 0. An Entry is then granted.
 	// Pin, of Roam, has it wait for no client, and start with the rows of the tickets locked against it: for its Limit, and then until one is needed.
 	Pin bool
 
-	Kind  uint32        // of Hold and Approach: the same for all who run the same statement
-	Spent time.Duration // of those too: how long its client has waited for answers so far
-	// Unsplit, of those too, says that no move has begun. No flip can be waiting for it then, and its row is as quick as ever, so it waits in any crowd.
-	Unsplit bool
+	Kind   uint32 // of Hold and Approach: the same for all who run the same statement
+	Moving bool   // of those too: it writes a group that is moving
 
 	Last bool // of Hold: it is about to commit, and has all its ids
 	Sole bool // of Hold: it takes no lock in the store, so nobody else may be granted the row
@@ -203,15 +197,10 @@ type txn struct {
 	interested bool
 	behind     *txn // whose interest it was last found to wait for
 	claims     []string
-	waited     bool          // for a claim
-	near       bool          // its Approach has been answered
-	before     traffic       // of its first row, when it began
-	began      time.Time     // to wait for its rows, perhaps with an Approach
-	spent      time.Duration // before that
-	grants     uint64        // as in Queue, at that time
-	crowded    bool          // a crowd of its kind has been waiting since
-	excused    bool          // it has waited for one slow client, which is no overload
-	keptOut    time.Time     // when one client was last found to keep a row of its for long
+	waited     bool      // for a claim
+	near       bool      // its Approach has been answered
+	admitted   time.Time // when it was granted Entry
+	began      time.Time // to wait for its rows, perhaps with an Approach
 
 	guest
 	ticket   *ticket
@@ -230,6 +219,8 @@ type Queue struct {
 	Fits func(leader, other ID) bool
 	// TableOf names a row's table, as Roam does.
 	TableOf func(row string) string
+	// FlipIsNear says whether any has been asked for.
+	FlipIsNear func() bool
 
 	txns     map[ID]*txn
 	line     []*txn // those that want or have anything, in order of arrival
@@ -240,11 +231,10 @@ type Queue struct {
 	parked   []*Batch             // whose turns wait for guests or an Inspection
 	claims   map[string]ID
 	released [2]map[string]bool // claims that have lately ended: the newer and the older
-	counted  time.Time          // the crowds
+	entrance entrance
 	swept    time.Time
 	stamp    uint64 // orders tickets and draws
 	passes   uint64
-	grants   uint64    // how many holders have had their rows
 	vacated  uint64    // the pass that follows the last holder's end
 	jammed   uint64    // the pass that follows the last in which a guest waited for batches
 	joined   time.Time // when a member last asked for anything
@@ -259,7 +249,7 @@ type Queue struct {
 // New returns an empty queue.
 func New() *Queue {
 	return &Queue{
-		Fits: func(ID, ID) bool { return true }, TableOf: func(string) string { return "" },
+		Fits: func(ID, ID) bool { return true }, TableOf: func(string) string { return "" }, FlipIsNear: func() bool { return true },
 		txns: map[ID]*txn{}, rows: map[string]*row{}, lanes: map[string]*lane{},
 		tardy: map[uint32]tardiness{}, claims: map[string]ID{}, released: [2]map[string]bool{{}, {}},
 	}
@@ -269,7 +259,7 @@ func New() *Queue {
 func (q *Queue) Ask(now time.Time, id ID, r Request) {
 	t := q.enter(id)
 	if r.Want != Hold || !t.near || t.held != nil {
-		t.began, t.spent, t.grants, t.crowded, t.excused = now, min(r.Spent, mostSpent), q.grants, false, false
+		t.began = now
 	}
 	t.Request, t.since, t.rows, t.waited = r, now, nil, false
 	if t.ticket != nil {
@@ -286,8 +276,6 @@ func (q *Queue) Ask(now time.Time, id ID, r Request) {
 	q.askAsGuest(now, t)
 	if r.Want == Commit || r.Want == Ticket {
 		q.joined = now
-	} else if len(t.rows) > 0 && t.began.Equal(now) {
-		t.before = t.rows[0].served
 	}
 	if r.Want == Commit && t.prepared.IsZero() {
 		t.prepared = now
@@ -303,10 +291,10 @@ func (q *Queue) Ask(now time.Time, id ID, r Request) {
 	}
 }
 
-// enter puts a transaction at the end of the line, unless a ticket, a row or an Approach keeps its place.
+// enter puts a transaction at the end of the line, unless a ticket, a row, an Approach or an Entry keeps its place.
 func (q *Queue) enter(id ID) *txn {
 	old := q.txns[id]
-	if old != nil && (old.ticket != nil || old.held != nil || old.near) {
+	if old != nil && (old.ticket != nil || old.held != nil || old.near || !old.admitted.IsZero()) {
 		return old
 	}
 	t := &txn{id: id}

@@ -12,10 +12,10 @@ import (
 // preparedPatience is half the life of a transaction's id. A member that is prepared cannot take another, so it then passes the slow.
 const preparedPatience = 30 * time.Second
 
-// Renew says that a transaction goes on, or else is blocked by a store's lock. That is no deadlock while nobody who waits here has one.
+// Renew says that a transaction goes on, or else waits elsewhere. That is no deadlock while nobody who waits here has a lock.
 func (q *Queue) Renew(now time.Time, id ID, blocked bool) {
 	t := q.txns[id]
-	if t == nil || blocked && slices.ContainsFunc(q.line, func(other *txn) bool {
+	if t == nil || blocked && t.waits() || blocked && slices.ContainsFunc(q.line, func(other *txn) bool {
 		return other.waits() && other.mayBlockOthers() && now.Sub(other.began) > longHold
 	}) ||
 		t.ticket != nil && now.Sub(t.ticket.issued) > preparedPatience && now.Sub(q.overdue) < keptFor {

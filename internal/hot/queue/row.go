@@ -42,9 +42,7 @@ type row struct {
 	drawing []*ticket         // whose statements have their turn at some sequences
 	drawnAt map[string]uint64 // by sequence, the stamp of the last such turn's end
 
-	outnumber int // by how many its waiting holders did its members, in the last Advance
-	overload  overload
-	served    traffic
+	outnumber int       // by how many its waiting holders did its members, in the last Advance
 	vacated   uint64    // as in Queue
 	taken     time.Time // when a holder last found it with none
 	batched   time.Time // when a batch last left it
@@ -59,9 +57,6 @@ type row struct {
 
 	pass // what the present Advance has met so far
 }
-
-// traffic counts those who have had a row.
-type traffic struct{ holders, members int }
 
 // row returns a row's state.
 func (q *Queue) row(name string) *row {

@@ -230,15 +230,7 @@ func (r *run) hangUp() {
 }
 
 func (r *run) measure(ctx context.Context) (ev Event) {
-	crowded, err := fence.IsCrowded(ctx, r.source.Pool, r.Group)
-	if err != nil {
-		return Event{Err: err}
-	}
-	age := lastPatience
-	if ev.Crowded = crowded; crowded {
-		age = crowdsAge
-	}
-	blockers, err := r.blockers(ctx, age)
+	blockers, err := r.blockers(ctx, lastPatience)
 	if err != nil {
 		return Event{Err: err}
 	}

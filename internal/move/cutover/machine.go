@@ -32,8 +32,6 @@ const (
 	firstPatience    = 200 * time.Millisecond // for open writers
 	lastPatience     = 400 * time.Millisecond
 
-	crowdsAge = 5 * time.Second // a writer that is younger than this may only be queueing in a crowd
-
 	// The writes that a failover has held must not meet a flip's hold too. A store that keeps faltering delays each attempt only so long.
 	backlogLasts = time.Second
 	awaitCalmFor = 3 * time.Second
@@ -74,7 +72,6 @@ type Event struct {
 	Refusal bool          // Check: waiting will not help
 	Blocker string        // Measure: a writer that has been open for longer than any stall may last
 	Relayed bool          // Measure: the blockers that were last waited for have all ended
-	Crowded bool          // Measure: the routers will refuse the writers that queue for a hot row
 	Shaken  string        // Measure: a store that is failing over, or has just done so
 	Drain   time.Duration // Measure: how long the drain took, or would take if Backlog
 	Backlog bool          // Measure: the drain did not end within the limit
@@ -104,10 +101,10 @@ type Flip struct {
 	unmeasured       int // how often a look has failed, as it does after DDL
 	relays, backOffs int // for slow writers
 	mayEvict         bool
-	evicts, sheds    bool // in this attempt
+	evicts           bool // in this attempt
 }
 
-// Start returns a new flip and its first action. Unless it may evict, it fails no client's transaction but in an overloaded queue.
+// Start returns a new flip and its first action. Unless it may evict, it fails no client's transaction.
 func Start(mayEvict bool) (Flip, Action) { return Flip{mayEvict: mayEvict}.ask(Action{Step: Check}) }
 
 // Next returns the flip's next state and action.
@@ -194,7 +191,7 @@ func (f Flip) afterMeasure(ev Event) (Flip, Action) {
 		return f.ask(Action{Step: Check})
 	default:
 		f.Attempts++
-		f.sheds, f.shaken = ev.Crowded, 0
+		f.shaken = 0
 		f.began, f.evicts = ev.At, crowded || f.mayEvict && f.backOffs >= evictAfterBackOffs
 		return f.ask(Action{Step: Hold, Limit: f.patience()})
 	}
@@ -207,7 +204,7 @@ func (f Flip) giveUp(why string) (Flip, Action) {
 }
 
 func (f Flip) patience() time.Duration {
-	if f.evicts || f.sheds {
+	if f.evicts {
 		return lastPatience
 	}
 	return min(time.Duration(f.Attempts)*firstPatience, lastPatience)

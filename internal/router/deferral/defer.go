@@ -37,11 +37,12 @@ type hotUse struct {
 	awaited        bool // its client waits for its rows before it sends the rest of its transaction
 	recalls        bool // it only asks for ids that its session has drawn
 	peeks          []peek
-	policiesRead   []string // the settings that its rehearsal's connection must have, for the sake of row security
-	shows          []string // the sequences whose values its rehearsal draws for the client
-	kept           bool     // those would survive a failover
-	queued         bool     // it has asked the queue for them
-	doomedBy       *script  // whose rehearsal has failed for a bad value
+	policiesRead   []string         // the settings that its rehearsal's connection must have, for the sake of row security
+	shows          []string         // the sequences whose values its rehearsal draws for the client
+	kept           bool             // those would survive a failover
+	queued         bool             // it has asked the queue for them
+	planned        *catalog.Catalog // the transaction's, when it first asked the queue for anything
+	doomedBy       *script          // whose rehearsal has failed for a bad value
 }
 
 // answer is the outcome of an attempt to answer a statement without running it. With no tag it runs after all.
@@ -59,7 +60,11 @@ func (d *Deferral) TryDefer(r *state.Request) (tag string, err error) {
 	if err := d.beforeDraws(r.Plan); err != nil {
 		return "", err
 	}
-	if d.answering.start(); !d.studyHotUse(r) {
+	worth := d.studyHotUse(r)
+	if err := d.awaitEntrance(r); err != nil {
+		return "", err
+	}
+	if !worth {
 		return "", d.outwaitAsHolder(r) // an open order may have outlasted its table's heat
 	}
 	if ok, err := d.awaitPause(r); !ok {
@@ -83,7 +88,6 @@ func (d *Deferral) TryDefer(r *state.Request) (tag string, err error) {
 		return "", d.unlessOutread(d.runDoomed(r))
 	case a.tag != "":
 		d.Tx.Queried = true
-		d.answering.stop()
 		d.RecordStatement(r, "")
 	}
 	if d.use.obstacle = a.obstacle; a.obstacle != "" {
@@ -329,11 +333,8 @@ func (d *Deferral) rehearse(r *state.Request) (answer, error) {
 	case u.Kind == shape.Read:
 		return d.rehearseRead(r)
 	}
-	if err := d.awaitEntry(); err != nil {
+	if err := d.enterDoor(); err != nil {
 		return answer{}, err
-	}
-	if !d.enterDoor() {
-		return answer{}, sqlstate.Errorf(sqlstate.Retry, "hot rows are overloaded: more transactions want them than can be committed")
 	}
 	d.hot.door.Waiting(1)
 	defer d.hot.door.Waiting(-1)

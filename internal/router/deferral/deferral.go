@@ -15,6 +15,7 @@
 //	undefer.go  runs deferred statements after all, ahead of any other that needs their rows
 //	flush.go    is how they then run
 //	hold.go     queues a statement that locks a hot row for itself
+//	entrance.go keeps their lines from taking all connections, and short enough for a flip
 //	guest.go    lets one that draws none of the members' ids have its row between two batches
 //	unqueued.go queues one that names no row, and has the first ticket wait for any that has not queued
 //	riders.go   answers such a holder's inserts, and sends them with its commit
@@ -79,6 +80,7 @@ type postponed struct {
 	onlyEmptied []string // see noteEmptied
 
 	holding
+	entrance entrance
 	visit
 	footing    footing
 	committing bool
@@ -242,9 +244,7 @@ func (d *Deferral) seenIn(at *store.Store) batch.Seen {
 // End gives back all that a transaction has had for the sake of hot rows.
 func (d *Deferral) End(committed bool) {
 	d.cutAtHole()
-	if d.endQueueing(false); committed && d.study.leading != nil {
-		d.study.leading[0].Ended(d.held != nil && !d.guest)
-	}
+	d.leaveEntrance()
 	d.queue.Leave(committed)
 	d.undoClaims(0)
 	d.endUnqueued()

@@ -31,12 +31,17 @@ func (d *Deferral) tryDraw(r *state.Request) (tag string, err error) {
 	if err := d.keeper.RefuseMissedSettings(r); err != nil {
 		return "", err
 	}
+	if !r.Alone {
+		if err := d.enterDoor(); err != nil {
+			return "", err
+		}
+	}
 	at, err := d.Tx.Locate(t.Table, true)
 	if err != nil {
 		return "", err
 	}
 	sc, obstacle := d.script(t, at, "", func(*script) error { return nil })
-	if obstacle != "" || !r.Alone && !d.enterDoor() {
+	if obstacle != "" {
 		return "", nil
 	}
 	d.use.shows = []string{t.Table.Qualified}

@@ -17,6 +17,7 @@ import (
 	"cleave/internal/pg/sqlstate"
 	"cleave/internal/router/state"
 	"cleave/internal/router/txn"
+	"cleave/internal/sql/analyze"
 	"cleave/internal/sql/catalog"
 	"cleave/internal/store"
 )
@@ -29,8 +30,6 @@ const minLockTimeout = 100 * time.Millisecond
 // approachAt is how many of a router's transactions on one row make it worth a round trip to wait without a connection.
 const approachAt = 4
 
-var errBacklog = sqlstate.Errorf(sqlstate.Retry, "a hot row is overloaded: more transactions want to lock it than it can serve")
-
 // holding is a transaction's standing as a holder.
 type holding struct {
 	held   []string     // rows that the queue has granted it
@@ -38,24 +37,6 @@ type holding struct {
 	quiet  bool         // the queue has no members to put first
 	rivals int          // the most of the router's transactions that it has met on a row
 	asking func() error // waits for the rows of the statement that is running
-
-	queueing  func(served bool) // ends its count at the router's Entrance
-	answering stopwatch         // runs during its statements
-}
-
-type stopwatch struct {
-	since time.Time
-	sum   time.Duration
-}
-
-func (w *stopwatch) start() { w.since = time.Now() }
-func (w *stopwatch) stop()  { *w = stopwatch{sum: w.total()} }
-
-func (w *stopwatch) total() time.Duration {
-	if w.since.IsZero() {
-		return w.sum
-	}
-	return w.sum + time.Since(w.since)
 }
 
 // holds says whether the transaction has locked a row that the queue has granted it.
@@ -89,6 +70,9 @@ func (d *Deferral) giveBack() {
 
 // askQueue makes a request that may wait as a lock would.
 func (d *Deferral) askQueue(stores []*store.Store, r *batch.Request, specs ...*batch.Interned) (batch.Reply, error) {
+	if d.Tx.Connected() {
+		defer d.endBlocking(d.beginBlocking())
+	}
 	return d.question(&d.queue, stores, r, specs...)()
 }
 
@@ -102,6 +86,7 @@ func meanwhile(ask func() (batch.Reply, error)) func() (batch.Reply, error) {
 // question returns the rest of askQueue, which touches nothing of the session but its dealings with the queue.
 func (d *Deferral) question(t *batch.Txn, stores []*store.Store, r *batch.Request, specs ...*batch.Interned) func() (batch.Reply, error) {
 	d.noteClaim(r.Request)
+	d.use.planned = cmp.Or(d.use.planned, d.Tx.View.Catalog)
 	origin, err := d.queueOrigin()
 	if err != nil {
 		return func() (batch.Reply, error) { return batch.Reply{}, err }
@@ -109,7 +94,7 @@ func (d *Deferral) question(t *batch.Txn, stores []*store.Store, r *batch.Reques
 	r.Origin, r.Late = origin.Ref, d.Tx.IsLate()
 	r.Patient = (r.Want == queue.Ticket || r.Want == queue.Commit) && d.isPatient()
 	if plan := d.Attempt.Plan; plan != nil && (r.Want == queue.Hold || r.Want == queue.Approach) {
-		r.Kind, r.Spent, r.Unsplit = crc32.ChecksumIEEE([]byte(plan.Shape)), d.answering.total(), len(d.Tx.View.Seeded) < 2
+		r.Kind = crc32.ChecksumIEEE([]byte(plan.Shape))
 	}
 	r.Reader = r.Reader || r.Want != queue.Commit && d.holdsLocks()
 	for _, spec := range specs {
@@ -122,22 +107,11 @@ func (d *Deferral) question(t *batch.Txn, stores []*store.Store, r *batch.Reques
 		indexes[i] = at.Index
 	}
 	ctx, limit := d.Tx.Context(), d.Env.Timeouts.Lock
-	var moving []int
-	if (r.Want == queue.Hold || r.Want == queue.Approach) && d.held == nil {
-		moving = d.beginQueueing(r.Want)
+	if r.Want == queue.Hold || r.Want == queue.Approach {
+		r.Moving = d.beginQueueing(r.Want, r.Rows)
 	}
 	return func() (reply batch.Reply, err error) {
-		if moving != nil {
-			var refuse context.CancelCauseFunc
-			ctx, refuse = context.WithCancelCause(ctx)
-			defer refuse(nil)
-			done := d.Tracker.Queueing(moving, func() { refuse(errBacklog) })
-			defer func() { done(err == nil && reply.Verdict == queue.Impatient) }()
-			if ctx.Err() != nil {
-				return reply, context.Cause(ctx)
-			}
-		}
-		if limit > 0 && r.Want != queue.Roam { // which may be waiting for no row of its own
+		if limit > 0 && r.Want != queue.Roam && r.Want != queue.Entry { // which may be waiting for no row of its own
 			var cancel context.CancelFunc
 			ctx, cancel = context.WithTimeoutCause(ctx, max(limit, minLockTimeout), errLockTimeout)
 			defer cancel()
@@ -152,7 +126,7 @@ func (d *Deferral) question(t *batch.Txn, stores []*store.Store, r *batch.Reques
 		if err == nil && reply.Verdict == queue.Withdrawn && ctx.Err() != nil {
 			err = context.Cause(ctx)
 		}
-		d.hot.queue.KeepRenewing(t, r.Want, indexes, d.Tx.Activity())
+		d.hot.queue.KeepRenewing(t, r.Want, indexes, d.Tx.Activity(d.hot.isJammed))
 		return reply, err
 	}
 }
@@ -163,46 +137,9 @@ func (d *Deferral) approach(stores []*store.Store, rows []string) error {
 	if d.rivals < approachAt || d.held != nil || d.ticket.taken || d.Tx.IsLate() || d.Env.Timeouts.Lock > 0 {
 		return nil
 	}
-	reply, err := d.askQueue(stores, &batch.Request{Request: queue.Request{Want: queue.Approach, Rows: rows}})
-	if err == nil && reply.Verdict == queue.Impatient {
-		err = errBacklog
-	}
-	if err != nil {
-		d.endQueueing(false)
-	}
+	_, err := d.askQueue(stores, &batch.Request{Request: queue.Request{Want: queue.Approach, Rows: rows}})
 	return err
 }
-
-// beginQueueing comes before a wait for a first hot row, and returns the groups whose flips would wait with it.
-func (d *Deferral) beginQueueing(want queue.Want) []int {
-	if d.queueing == nil {
-		d.queueing = d.hot.entrance.Queue()
-	}
-	if want == queue.Hold || d.Tx.Entered() > 0 {
-		d.enterSequel()
-	}
-	return d.Tx.MovingGroups()
-}
-
-func (d *Deferral) endQueueing(served bool) {
-	if d.queueing != nil {
-		d.queueing(served)
-		d.queueing = nil
-	}
-}
-
-// awaitEntry comes before a transaction's first write, if that may lead to a hot row.
-func (d *Deferral) awaitEntry() error {
-	t, v := d.Env.Timeouts, d.Tracker.Latest()
-	if d.inside != nil || d.Tx.Entered() > 0 || !d.use.habit.OftenHolds() || len(v.Seeded) < 2 || d.Tx.IsLate() || t.Lock > 0 || t.Statement > 0 && t.Statement < patientFrom {
-		return nil
-	}
-	d.hot.entrance.Enter(d.Tx.Context(), v.Imminent() != nil)
-	return d.Tx.Interruption()
-}
-
-// patientFrom is a statement_timeout that no such wait uses up.
-const patientFrom = 3 * time.Second
 
 // approachOutside has a transaction that has yet to enter a group wait for a hot row without doing so, since no flip need then wait for it.
 func (d *Deferral) approachOutside(u *hotUse) error {
@@ -276,11 +213,7 @@ func (d *Deferral) likelyRows(at *store.Store, rows []string) []string {
 
 // granted takes the answer to a holdRequest.
 func (d *Deferral) granted(rows []string, reply batch.Reply, err error) error {
-	switch d.endQueueing(err == nil && reply.Verdict == queue.Granted); {
-	case err != nil:
-	case reply.Verdict == queue.Impatient:
-		return d.doom(errBacklog)
-	case reply.Verdict == queue.Passed:
+	if err == nil && reply.Verdict == queue.Passed {
 		err = errPassed
 	}
 	d.held, d.sole, d.quiet = append(d.held, rows...), false, reply.Quiet
@@ -298,7 +231,6 @@ func (d *Deferral) holdMeanwhile(at *store.Store, rows []string) {
 
 // EndTurn follows a statement for which TakeTurn has succeeded, and returns its error.
 func (d *Deferral) EndTurn(r *state.Request, tag string, err error) error {
-	defer d.answering.stop()
 	d.endUnqueued()
 	if wait := d.asking; wait != nil {
 		if d.asking = nil; err == nil {
@@ -341,7 +273,7 @@ func (d *Deferral) reportLocked() {
 // holdSole waits until the transaction has an update's rows to itself, without locking them.
 func (d *Deferral) holdSole(item *deferred) (bool, error) {
 	reply, err := d.askQueue([]*store.Store{item.at}, &batch.Request{Request: queue.Request{Want: queue.Hold, Rows: rowsOf(item), Sole: true}})
-	if d.endQueueing(false); err != nil || reply.Verdict != queue.Granted {
+	if err != nil || reply.Verdict != queue.Granted {
 		return false, err
 	}
 	d.recordHolder(d.Attempt.Plan, item.table.Table, shape.ErrScarce)
@@ -415,7 +347,19 @@ func (d *Deferral) TakeTurn(r *state.Request) (err error) {
 	if err := d.holdNamed(r); err != nil {
 		return err
 	}
-	return d.roam(r, slices.DeleteFunc(queued, func(table *catalog.Relation) bool { return u.exact && table == u.Table }))
+	if err := d.roam(r, slices.DeleteFunc(queued, func(table *catalog.Relation) bool { return u.exact && table == u.Table })); err != nil {
+		return err
+	}
+	return d.replan(r)
+}
+
+// replan follows a statement's waits in the queue. A line can outlast a step of a move, and the stores would refuse the plan from before that.
+func (d *Deferral) replan(r *state.Request) (err error) {
+	planned := d.use.planned
+	if planned != nil && planned != d.Tracker.Latest().Catalog && r == d.running && d.Tx.Nesting == 0 && r.Kind >= analyze.Select && r.Kind <= analyze.Merge {
+		r.Statement, err = d.AnalyzeAgain(r.Statement)
+	}
+	return err
 }
 
 // holdNamed queues a statement for the rows that its key names.

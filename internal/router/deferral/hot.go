@@ -33,7 +33,9 @@ type HotRows struct {
 
 	heat            *hot.Heat
 	door            hot.Door
-	entrance        *hot.Entrance
+	openings        *lru.Cache[string, *hot.Opening] // by a statement's shape
+	quota           hot.Quota
+	blocking        atomic.Int32 // see beginBlocking
 	pause           *hot.Pause
 	writings        writings
 	foresight       foresight
@@ -54,7 +56,8 @@ type HotRows struct {
 
 // NewHotRows returns a router's. Batches take their connections from pools.
 func NewHotRows(r *state.Shared, pools *pool.Pools, coordinators *rpc.Client) *HotRows {
-	h := &HotRows{Shared: r, entrance: hot.NewEntrance()}
+	h := &HotRows{Shared: r}
+	h.openings, _ = lru.New[string, *hot.Opening](maxShapes)
 	h.containedWrites, _ = lru.New[containedKey, *shape.ContainedWrite](maxShapes)
 	h.unbatched, _ = lru.New[string, time.Time](maxShapes)
 	h.lanes, _ = lru.New[laneKey, *rehearsalLane](maxShapes)
@@ -63,7 +66,7 @@ func NewHotRows(r *state.Shared, pools *pool.Pools, coordinators *rpc.Client) *H
 	h.answers, _ = lru.New[statementKey, *sync.Map](maxShapes)
 	routers := max(len(h.Cluster.Routers), 3)
 	h.crowd, h.pipelines = max(24/routers, 3), max(15/routers, 1)
-	h.backlog.Few = h.crowd
+	h.backlog.Few, h.quota.Most = h.crowd, max(pool.Size(h.Cluster)*3/4, 1)
 	h.heat, h.pause = hot.NewHeat(len(h.Cluster.Routers)), hot.NewPause()
 	if h.Stores.First().Peers() > store.FewRouters {
 		h.heat.Taken = h.Contention.Taken

@@ -54,7 +54,7 @@ func (d *Deferral) declareInterest(item *deferred) {
 		defer t.End()
 		r := &batch.Request{Request: queue.Request{Want: queue.Interest, Rows: rows}, Origin: origin.Ref}
 		if _, err := d.hot.queue.Ask(d.Life, &t, at, r, []*batch.Interned{origin}); err == nil {
-			d.hot.queue.KeepRenewing(&t, r.Want, at, d.Tx.Activity())
+			d.hot.queue.KeepRenewing(&t, r.Want, at, d.Tx.Activity(d.hot.isJammed))
 			<-ctx.Done()
 		}
 	}(rowsOf(item), runsLow(item.table.Table), []int{item.at.Index})

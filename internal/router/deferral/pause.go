@@ -14,12 +14,16 @@ import (
 
 // This file has a schema change wait for the transactions that have deferred writes, as it would for their locks.
 
-// enterDoor says whether the transaction may defer.
-func (d *Deferral) enterDoor() bool {
-	if d.inside == nil && d.hot.door.Enter() {
-		d.inside = d.hot.pause.Enter()
+// enterDoor waits until the transaction may defer. One that others may be waiting for does not wait.
+func (d *Deferral) enterDoor() error {
+	if d.inside != nil {
+		return nil
 	}
-	return d.inside != nil
+	if err := d.hot.door.Await(d.Tx.Context(), d.Tx.IsLate() || d.Tx.Entered() > 0); err != nil {
+		return err
+	}
+	d.inside = d.hot.pause.Enter()
+	return nil
 }
 
 func (d *Deferral) leaveDoor() {

@@ -66,6 +66,8 @@ func (d *Deferral) runShared(at *store.Store, queries ...wire.Query) *rehearsalR
 }
 
 func (d *Deferral) runSharedJointly(at *store.Store, joint *shape.Joint, queries ...wire.Query) *rehearsalRun {
+	d.Tx.AwaitsCleave(at)
+	defer d.Tx.AwaitsCleave(nil)
 	for start := time.Now(); ; {
 		settings, err := d.keeper.RehearsalSettings(d.use.policiesRead...)
 		if err != nil {

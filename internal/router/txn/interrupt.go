@@ -10,6 +10,7 @@ import (
 	"cleave/internal/base/rpc"
 	"cleave/internal/pg/wire"
 	"cleave/internal/sql/analyze"
+	"cleave/internal/store"
 	"cleave/internal/store/pool"
 )
 
@@ -18,8 +19,9 @@ import (
 // A cancel request goes to a store while mu is held, and the session takes mu before it uses that connection for
 // anything else. So the request cannot hit a commit, or the connection's next user.
 type interrupts struct {
-	id        uint32        // see Register
-	exchanges atomic.Uint32 // is odd while the session waits for its client
+	id        uint32                      // see Register
+	exchanges atomic.Uint32               // is odd while the session waits for its client
+	waitsAt   atomic.Pointer[store.Store] // see AwaitsCleave
 	failed    atomic.Bool
 
 	mu       sync.Mutex

@@ -116,6 +116,10 @@ func (tx *Tx) Connect(p *Participant) error {
 	if t := tx.Trace.Load(); t != nil {
 		defer t.Waited("connection", time.Now())
 	}
+	if p.conn == nil || p.reserved {
+		tx.waitsAt.Store(p.Store)
+		defer tx.waitsAt.Store(nil)
+	}
 	if p.conn == nil && tx.imports != nil {
 		if err := tx.adopt(p); err != nil {
 			return err

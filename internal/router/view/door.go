@@ -160,7 +160,7 @@ func (t *Tracker) HasBackedOff(group int) bool {
 	return ok && time.Since(at) < backOffLasts
 }
 
-// rescueFlips finishes or undoes any flip that has kept a group closed past its deadline. Its ticks also serve tendCrowds.
+// rescueFlips finishes or undoes any flip that has kept a group closed past its deadline.
 func (t *Tracker) rescueFlips(ctx context.Context) {
 	type closure struct {
 		at       *store.Store
@@ -169,7 +169,6 @@ func (t *Tracker) rescueFlips(ctx context.Context) {
 	}
 	closed := map[int]closure{}
 	for t.Stores.Tick(ctx, timing.RescueEvery) {
-		t.tendCrowds(ctx)
 		v := t.Latest()
 		for group, p := range v.places {
 			c, known := closed[group]
@@ -194,7 +193,7 @@ func (t *Tracker) rescueFlips(ctx context.Context) {
 				}()
 			}
 		}
-		if len(closed) == 0 && !v.AnyMoving() { // waking is most of what a quiet router costs
+		if len(closed) == 0 { // waking is most of what a quiet router costs
 			select {
 			case <-v.replaced:
 			case <-ctx.Done():

@@ -30,7 +30,6 @@ type Tracker struct {
 	writers sync.Map // group -> *atomic.Int64: transactions that have entered it
 
 	histories store.ByStore[history]
-	crowds    crowds
 	backedOff sync.Map // when, by group
 
 	mu       sync.Mutex
@@ -45,7 +44,6 @@ func Follow(ctx context.Context, c *config.Cluster, name string) (*Tracker, erro
 	t := &Tracker{
 		id: name + "/" + rand.Text()[:8], reload: make(chan struct{}, 1),
 		states: make([]*store.State, 1), seen: make([]int64, 1),
-		crowds: crowds{waits: map[*wait]bool{}, byGroup: map[int]*crowd{}},
 	}
 	t.current.Store(&View{replaced: make(chan struct{})})
 	t.blind.Store(true)

@@ -1,2 +1,2 @@
--- When a router last saw a moving group's writers crowd a hot row. See view/crowd.go.
+-- Only routers of format 11 use this, during an upgrade.
 CREATE TABLE cleave.crowds (group_id int PRIMARY KEY, seen timestamptz NOT NULL);

@@ -1,6 +1,4 @@
 #!/usr/bin/python3
-# Expected to fail, by a race.
-# Judges time.
 """After a split, twelve orders that each lock the same quiet row for 200 ms are served in 2.4 s. But while 60 clients run the same statement on ANOTHER row,
 the last of the twelve get 40001, "a hot row is overloaded". The control leaves the sixty out. One PostgreSQL serves all twelve.
 

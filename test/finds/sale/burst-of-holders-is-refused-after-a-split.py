@@ -1,5 +1,4 @@
 #!/usr/bin/python3
-# Expected to fail, by a race.
 """A burst of orders that each lock one row is served in full after a split too, however long that takes. The control runs on one PostgreSQL."""
 from sale import CONTROL, SCHEMA, Load, cluster, connect, plain, verdict
 

@@ -1,6 +1,6 @@
 #!/usr/bin/python3
-"""A flip and a reversal go through, with no --evict, while far more checkouts want to lock a hot row than it can serve. Orders may
-be refused, but no statement waits for over 2 s (P5), and none that was acknowledged is lost. CONTROL=1 has two clients.
+"""A flip and a reversal go through, with no --evict, while far more checkouts want to lock a hot row than it can serve. No order
+fails or is lost, and no statement waits over 2 s longer than the row makes it wait anyway (P5). CONTROL=1 has two clients.
 """
 # Judges time.
 import os
@@ -37,23 +37,24 @@ def shop() -> list[tuple[float, float]]:
                 time.sleep(0.02)
                 run("UPDATE stock SET sold = sold + 1 WHERE id = 1")
                 run("COMMIT")
-                placed.append(1)
-            except psycopg.errors.SerializationFailure:
+                placed.append(time.monotonic())
+            except psycopg.errors.SerializationFailure as error:
                 conn.execute("ROLLBACK")
-                refused.set()
+                failed.append(str(error))
     return times
 
 
 with cluster("shared,s1", nodes=1, routers=1) as c, ThreadPoolExecutor(CLIENTS) as pool:
-    dsn, done, refused, placed = c.routers()[0], threading.Event(), threading.Event(), []
+    dsn, done, failed, placed = c.routers()[0], threading.Event(), [], []
     db = connect(dsn)
     db.execute("CREATE TABLE orders (id bigserial PRIMARY KEY); CREATE TABLE stock (id int PRIMARY KEY, sold int); INSERT INTO stock VALUES (1, 0)")
     for group in ("orders", "stock"):
         c("group", "create", group, "--owner", group, "--tables", group)
         c("move", group, "--to", "s1")
-    clients, failed = [pool.submit(shop) for _ in range(CLIENTS)], []
+    clients = [pool.submit(shop) for _ in range(CLIENTS)]
     try:
-        assert CONTROL or refused.wait(30), "the row is not overloaded"
+        while len(placed) < 3 * CLIENTS and not any(client.done() for client in clients):
+            time.sleep(0.05)
         start = time.monotonic()
         for command in ("flip orders", "flip stock", "reverse stock", "reverse orders"):
             ran = c(*command.split(), check=False)
@@ -65,6 +66,7 @@ with cluster("shared,s1", nodes=1, routers=1) as c, ThreadPoolExecutor(CLIENTS) 
     finally:
         done.set()
     longest = max(ended - began for client in clients for began, ended in client.result() if began > start)
+    line = start - placed[sum(at < start for at in placed) - CLIENTS]  # how long the row took to serve each client once
     counts = db.execute("SELECT (SELECT count(*) FROM orders), sold FROM stock").fetchone()
-    verdict(not failed and longest <= 2 and counts == (len(placed), len(placed)),
-            f"failed commands: {failed}; the longest statement took {longest:.2f} s; {len(placed)} orders were placed, and the tables have {counts}")
+    verdict(not failed and longest <= line + 2 and counts == (len(placed), len(placed)),
+            f"failed: {failed[:3]}; the longest statement took {longest:.2f} s, in a line of {line:.2f} s; {len(placed)} orders were placed, and the tables have {counts}")
