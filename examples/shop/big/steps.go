@@ -6,6 +6,7 @@ import (
 	"io/fs"
 	"path/filepath"
 	"slices"
+	"strings"
 	"sync"
 	"time"
 
@@ -106,9 +107,9 @@ func (s *steps) begin(name string) {
 
 // follow takes the steps of a move from its status.
 func (s *steps) follow(g mover.GroupStatus) {
-	switch {
-	case slices.Contains(replicate.Steps, replicate.Step(g.Detail)):
-		s.begin(g.Detail)
+	switch step, _, _ := strings.Cut(g.Detail, ";"); {
+	case slices.Contains(replicate.Steps, replicate.Step(step)):
+		s.begin(step)
 	case g.Phase == "verifying", g.Phase == "copying" && g.Detail == "" && s.name == "preparing":
 		s.begin(g.Phase)
 	}

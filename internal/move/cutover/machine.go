@@ -45,8 +45,7 @@ const (
 
 	// A flip gives up, and says why, rather than wait without end.
 	giveUpOnWriter   = 30 * time.Second
-	giveUpOnDrain    = 5 * time.Minute // that is never quick enough, though there is no backlog
-	giveUpOnChanges  = time.Minute     // that keep coming between its check and its stall
+	giveUpOnChanges  = time.Minute // that keep coming between its check and its stall
 	giveUpOnAttempts = 50
 
 	stallLimit   = Deadline - 50*time.Millisecond // so that the mover gives up before a router steps in
@@ -55,6 +54,9 @@ const (
 	pollEvery    = 100 * time.Millisecond
 	longestPause = 5 * time.Second
 )
+
+// GiveUpOnDrain is how long a flip waits for a relay that is held up, or never quick enough though there is no backlog.
+const GiveUpOnDrain = 5 * time.Minute
 
 const evictAdvice = "ask again when such writers pause, or add --evict to roll them back"
 
@@ -172,8 +174,8 @@ func (f Flip) afterMeasure(ev Event) (Flip, Action) {
 		return f.giveUp(fmt.Sprintf("for %v the group was never without a slow writer, such as %s; %s", giveUpOnWriter, ev.Blocker, evictAdvice))
 	case f.blocked >= giveUpOnWriter && !crowded:
 		return f.giveUp(fmt.Sprintf("it has waited %v for %s; end that or let it end, and ask again", giveUpOnWriter, ev.Blocker))
-	case f.Dragged >= giveUpOnDrain:
-		return f.giveUp(fmt.Sprintf("no drain took under %v in %v; give a key to any busy table that has none, or ask again under less load", budget, giveUpOnDrain))
+	case f.Dragged >= GiveUpOnDrain:
+		return f.giveUp(fmt.Sprintf("no drain took under %v in %v; give a key to any busy table that has none, or ask again under less load", budget, GiveUpOnDrain))
 	case ev.Blocker != "" && !crowded:
 		f.Waiting = "waiting for " + ev.Blocker
 	case ev.Backlog:

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"strings"
+	"sync"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -23,6 +24,7 @@ import (
 
 // serveFlips answers a request from what the stores say, so the leg that makes a flip leaves the answer to the next.
 func (l *leg) serveFlips(ctx context.Context) error {
+	var heldUp FlipRequest // the last one that has given up for that, and why
 	for {
 		job, err := l.await(ctx, func(j Job) bool { return j.Flip.Pending })
 		if err != nil {
@@ -42,8 +44,11 @@ func (l *leg) serveFlips(ctx context.Context) error {
 			err = l.answer(ctx, job, record.Epoch, "")
 		case job.Flip.Withdraw:
 			err = l.answer(ctx, job, record.Epoch, "the flip was withdrawn")
+		case heldUp.Refusal != "" && heldUp.Serial == job.Flip.Serial:
+			err = l.answer(ctx, job, record.Epoch, heldUp.Refusal)
 		default:
-			err = l.runFlip(ctx, job)
+			heldUp = job.Flip
+			heldUp.Refusal, err = l.runUnlessHeldUp(ctx, job)
 			if refusal, ok := errors.AsType[*cutover.RefusalError](err); ok {
 				err = l.answer(ctx, job, record.Epoch, refusal.Error())
 			}
@@ -94,6 +99,17 @@ const (
 	restsPerStall = 8
 	longestRest   = 700 * time.Millisecond
 )
+
+// runUnlessHeldUp leaves a refusal for the next look at the stores, since the flip may have gone through meanwhile.
+func (l *leg) runUnlessHeldUp(ctx context.Context, job Job) (refusal string, err error) {
+	ctx, stop := context.WithCancelCause(ctx)
+	var watching sync.WaitGroup
+	watching.Go(func() { refusal = awaitHeldUp(ctx, l.stream.Progress); stop(errOvertaken) })
+	err = l.runFlip(ctx, job)
+	stop(nil)
+	watching.Wait()
+	return refusal, err
+}
 
 func (l *leg) runFlip(ctx context.Context, job Job) error {
 	ctx, stop := l.while(ctx, func(j Job) bool {

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"log/slog"
 	"math"
 	"reflect"
@@ -24,7 +25,10 @@ import (
 	"cleave/internal/store/fence"
 )
 
-const retryEvery = 250 * time.Millisecond
+const (
+	retryEvery    = 250 * time.Millisecond
+	worthCounting = 50_000 // changed rows
+)
 
 var lagSeconds = promauto.NewGaugeVec(prometheus.GaugeOpts{
 	Name: "cleave_move_lag_seconds",
@@ -52,12 +56,13 @@ type worker struct {
 	waits   []*string // for locks; the last is shown in the detail's place
 	aside   string
 	stream  *replicate.Stream
+	last    Progress     // the latest report with figures, which may be another mover's
 	flip    cutover.Flip // of the pending request, as far as this mover made it
 }
 
 // work does what the job's stage calls for, again and again, until ctx ends.
 func (w *worker) work(ctx context.Context) {
-	w.inheritFlip(ctx)
+	w.inherit(ctx)
 	var reporter sync.WaitGroup
 	defer reporter.Wait()
 	reporter.Go(func() { w.report(ctx) })
@@ -267,16 +272,17 @@ func (w *worker) report(ctx context.Context) {
 	}
 }
 
-// inheritFlip takes over the clock of a pending flip from the last report, so that faults cannot put off its end for ever.
-func (w *worker) inheritFlip(ctx context.Context) {
+// inherit takes over the figures of the last report, and the clock of a pending flip, so that faults cannot put off its end for ever.
+func (w *worker) inherit(ctx context.Context) {
 	job, last := w.current(), control.Record[Progress]{}
-	if job.Flip.Pending {
+	if job.Flip.Pending || job.Stage == Moving && job.Verdict == nil {
 		brief, cancel := context.WithTimeout(ctx, time.Second)
 		defer cancel()
-		last, _ = progressTable(w.control).Get(brief, w.name) // or the clock starts again
+		last, _ = progressTable(w.control).Get(brief, w.name) // or they start again
 	}
 	w.mu.Lock()
 	defer w.mu.Unlock()
+	w.last = last.Value
 	if w.flip.Dragged = 0; last.Value.Serial == job.Serial && last.Value.FlipSerial == job.Flip.Serial {
 		w.flip.Dragged = last.Value.Dragged
 	}
@@ -290,12 +296,18 @@ func (w *worker) progress() Progress {
 		p.Detail = *w.waits[len(w.waits)-1]
 	}
 	p.FlipSerial, p.Dragged = w.job.Value.Flip.Serial, w.flip.Dragged
+	if w.last.Serial == p.Serial && w.job.Value.Verdict == nil { // until the stream has measured the tables
+		p.RowsCopied, p.RowsTotal, p.Done = w.last.RowsCopied, w.last.RowsTotal, w.last.Done
+	}
 	if w.stream == nil {
 		return p
 	}
 	s := w.stream.Progress()
-	p.Copied, p.RowsCopied, p.RowsTotal, p.RowsPerSecond = s.Copied, s.RowsCopied, s.RowsTotal, s.RowsPerSecond
-	if p.Done = s.Done; w.job.Value.Verdict == nil || !s.Copied {
+	if p.Copied, p.RowsPerSecond = s.Copied, s.RowsPerSecond; s.RowsTotal > 0 {
+		p.RowsCopied, p.RowsTotal, p.Done = s.RowsCopied, s.RowsTotal, s.Done
+		w.last = p
+	}
+	if w.job.Value.Verdict == nil || !s.Copied {
 		p.SecondsLeft = math.Ceil(s.Left.Seconds())
 	}
 	if !s.Paused {
@@ -319,6 +331,9 @@ func (w *worker) progress() Progress {
 		p.Detail = "working off a backlog"
 	case p.Detail == "":
 		p.Detail = w.aside
+	}
+	if s.ChangedLeft >= worthCounting && p.Detail != "" && !s.Paused {
+		p.Detail += fmt.Sprintf("; %d changed rows are left", s.ChangedLeft)
 	}
 	return p
 }

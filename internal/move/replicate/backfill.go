@@ -103,6 +103,11 @@ func (s *session) backfill() error {
 		return err
 	}
 	defer s.govern(s.ctx, s.throttle)() // which paces the relay's replay too
+	stop, err := s.watchLoads()
+	if err != nil {
+		return err
+	}
+	defer stop()
 	replaying := func(l *load) bool { return l.Phase == phaseReplay }
 	if loads = slices.DeleteFunc(loads, replaying); len(loads) > 0 {
 		if err := s.copyTables(loads); err != nil {
@@ -120,29 +125,21 @@ func (s *session) backfill() error {
 }
 
 func (s *session) copyTables(loads []*load) error {
-	copies := slices.DeleteFunc(slices.Clone(loads), (*load).isBacklog)
-	rows, err := s.sizeUp(copies)
-	if err != nil {
-		return err
-	}
-	stop := s.watchIndexes(rows)
-	defer stop()
 	var tables errgroup.Group
 	tables.SetLimit(s.options.Workers)
 	for _, l := range loads {
 		tables.Go(func() error { return s.check(s.copyTable(l.Relation)) })
 	}
-	if err := tables.Wait(); err != nil || len(copies) == 0 {
+	if err := tables.Wait(); err != nil || !slices.ContainsFunc(loads, func(l *load) bool { return !l.isBacklog() }) {
 		return err
 	}
-	stop()
-	s.meter.foresee(func(f *forecast) { f.unindexed = 0 })
 	return s.analyzeParents()
 }
 
 // copyTable takes a table through its phases, from wherever it is.
 func (s *session) copyTable(relation uint32) error {
 	defer s.meter.noteStep(relation, "", 0, nil)
+	defer s.stale.Delete(relation)
 	for {
 		loads, err := s.queryLoads(s.to.pool)
 		if err != nil {
@@ -154,7 +151,7 @@ func (s *session) copyTable(relation uint32) error {
 			return nil
 		}
 		if s.holds(loads[i]) {
-			if err := s.throttle.await(s.ctx, func() bool { return !s.throttle.paused || s.isAwaited(loads[i]) }); err != nil {
+			if err := s.awaitUnheld(s.ctx, loads[i]); err != nil {
 				return err
 			}
 			continue
@@ -178,14 +175,6 @@ func (s *session) copyTable(relation uint32) error {
 			return fmt.Errorf("copy %s: %w", t.Name, err)
 		}
 	}
-}
-
-// holds says that the operator has paused a load.
-func (st *Stream) holds(l *load) bool { return st.throttle.isPaused() && !st.isAwaited(l) }
-
-// isAwaited says that the load is a backlog, and that something which works in spite of a pause waits for it.
-func (st *Stream) isAwaited(l *load) bool {
-	return l.isBacklog() && st.drains.Load()+st.verifications.Load() > 0
 }
 
 func (s *session) startAgain(_ *table, l *load) error {
@@ -226,12 +215,17 @@ func (s *session) copyRows(t *table, l *load) error {
 	}
 	s.options.at("backfill/rows-copied")
 	defer s.meter.enter(Deleting)()
+	var err error
 	if t.keyless() {
-		if err := s.tallyMost(t, l, t.openTarget()+l.require()); err != nil {
-			return err
-		}
+		err = s.tallyAll(t, l, false)
+	} else {
+		err = s.deleteStale(t, l)
 	}
-	return s.writeStep(l, t.openTarget()+s.inserting(t, t.settleUnindexed(s.throttle.idleWidth()-1))+l.set(`phase = '`+phaseIndexes+`'`))
+	if err != nil {
+		return err
+	}
+	s.stale.Delete(l.Relation)
+	return s.write(s.latest(t).openTarget() + l.set(`phase = '`+phaseIndexes+`'`) + fmt.Sprintf(`DELETE FROM cleave.sweeps WHERE relation = %d; `, l.Relation))
 }
 
 // copyChunks cuts each chunk when its turn comes, to the size that the throttle then allows.
@@ -252,23 +246,16 @@ func (s *session) copyChunks(t *table, l *load) error {
 	chunks, failed := errgroup.WithContext(s.ctx)
 	for _, run := range l.left(copied) {
 		for run.Units > 0 {
-			done, err := s.throttle.admit(failed)
+			done, err := s.enterGate(failed, l, false)
 			if err != nil {
 				return cmp.Or(chunks.Wait(), err)
 			}
 			c := chunk{run.First, min(run.Units, int(max(s.throttle.chunkPages(s.options.chunkBytes, pageBytes)/l.ChunkPages, 1)))}
 			run = chunk{run.First + c.Units, run.Units - c.Units}
 			chunks.Go(func() error {
-				var copied int64
 				bytes := int64(c.Units) * l.ChunkPages * pageBytes
-				written, err := s.awaitRoom(failed, bytes)
-				if err == nil {
-					defer written()
-					copied, err = s.copyChunk(t, l, c)
-				}
-				done(copied)
-				noteCopied(bytes)
-				return err
+				defer noteCopied(bytes)
+				return s.leaveGate(failed, l, cost{bytes: bytes}, done, func() (int64, error) { return s.copyChunk(t, l, c) })
 			})
 		}
 	}
@@ -355,14 +342,21 @@ func (s *session) finishTable(t *table, l *load) error {
 			handOver = l.require() + fmt.Sprintf(`SELECT cleave.forget_load(%d); `, l.Relation)
 		}
 		s.loads = nil
-		return s.write(l.openIndexed(t) + s.inserting(t, t.settle(true)) + handOver + l.requireIndexed()) // the hand-over waits for DDL that suspends one
+		return s.writeYielding(l.Relation, l.openIndexed(t)+s.inserting(t, t.settle())+handOver+l.requireIndexed()) // the hand-over waits for DDL that suspends one
 	})
 }
 
 // latest is the table as the relay last saw it, so that a step does not fail for DDL that came before it began. DDL that gives it another key starts its load again.
 func (s *session) latest(t *table) *table { return cmp.Or(s.schema.Load().byTarget[t.target.OID], t) }
 
-func (l *load) openIndexed(t *table) string { return t.openTarget() + l.require() + l.requireIndexed() }
+func (l *load) openIndexed(t *table) string { return l.open(t, true) }
+
+func (l *load) open(t *table, indexed bool) string {
+	if indexed {
+		return t.openTarget() + l.require() + l.requireIndexed()
+	}
+	return t.openTarget() + l.require()
+}
 
 func (l *load) requireIndexed() string {
 	return fmt.Sprintf(`SELECT cleave.require_indexed(%d); `, l.Relation)

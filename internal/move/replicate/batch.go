@@ -8,14 +8,14 @@ import (
 	"strings"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"github.com/jackc/pgx/v5"
 	"golang.org/x/sync/errgroup"
 )
 
 const (
-	replayKeys   = 20_000 // missing keys that one batch reads again
-	reloadChunks = 4      // that one batch reloads by itself; other tables are left to the backfill
+	reloadChunks = 4 // that one batch reloads by itself; other tables are left to the backfill
 
 	smallBatch  = 1000 // outbox entries
 	parkedBytes = 64   // of a row in cleave.parked, beside its key
@@ -55,6 +55,9 @@ type batch struct {
 }
 
 func (b *batch) apply() error {
+	if err := b.requireRoomToPark(); err != nil {
+		return err
+	}
 	tables := maps.Clone(b.tables.bySource)
 	for _, oid := range b.reloads {
 		if t := tables[oid]; t != nil {
@@ -73,12 +76,12 @@ func (b *batch) apply() error {
 			return err
 		}
 	}
-	if err := b.inParallel(b.replay); err != nil {
+	if err := b.replayInTime(time.Since(b.batched)); err != nil {
 		return err
 	}
 	b.options.at("relay/applied")
 	for _, t := range b.spilled {
-		b.tallies.WriteString(t.openTarget() + b.inserting(t, t.settle(true)))
+		b.tallies.WriteString(t.openTarget() + b.inserting(t, t.settle()))
 	}
 	if err := b.tallyYielding(); err != nil {
 		return err
@@ -261,53 +264,10 @@ func (b *batch) mayReload(t *table, bytes int64) (bool, error) {
 		return false, nil
 	}
 	if total > trifle {
-		lack, err := b.claimRoom(2 * bytes)
-		if err != nil || lack > 0 {
+		if fits, err := b.hasRoom(bytes); !fits {
 			return false, err
 		}
-		b.room.release(2 * bytes)
 	}
 	b.reloaded = total
 	return true, nil
-}
-
-// replay reads again some of the keys that changed while their tables were being copied.
-func (b *batch) replay() error {
-	if b.parksAll { // a row could collide with one that is stale
-		return nil
-	}
-	budget := b.replayBudget()
-	for _, l := range b.loads {
-		t := b.tables.byTarget[l.Relation]
-		if l.Phase != phaseReplay || t == nil || budget == 0 {
-			continue
-		}
-		var keys []string
-		var taken int
-		from := l.replayed
-		if err := b.to.lead.QueryRow(b.ctx, `
-			SELECT array_agg(key), count(*), coalesce(max(n), 0)
-			FROM (SELECT key, n FROM cleave.missing WHERE relation = $1 AND n > $2 ORDER BY n LIMIT $3) slice`,
-			l.Relation, from, budget).Scan(&keys, &taken, &l.replayed); err != nil {
-			return err
-		}
-		if taken < budget {
-			b.loadsMoved = true
-			fmt.Fprintf(&b.ending, `%s SELECT cleave.forget_load(%d); `, l.require(), l.Relation)
-		} else {
-			fmt.Fprintf(&b.ending, `DELETE FROM cleave.missing WHERE relation = %d AND n > %d AND n <= %d; `, l.Relation, from, l.replayed)
-		}
-		if budget -= taken; b.replayed > replayKeys {
-			b.throttle.spend(taken)
-		}
-		b.replayed += taken
-		sortKeys(keys)
-		keys = slices.Compact(keys)
-		for some := range slices.Chunk(keys, len(keys)/b.width+1) {
-			if err := b.replace(piece{table: t, keys: some}); err != nil {
-				return err
-			}
-		}
-	}
-	return nil
 }

@@ -83,11 +83,6 @@ func (s *session) buildIndex(t *table, l *load, index string, due int) error {
 	if err := s.from.pool.QueryRow(s.ctx, `SELECT coalesce(pg_relation_size(to_regclass($1)), 0)`, index).Scan(&bytes); err != nil {
 		return err
 	}
-	written, err := s.awaitRoom(s.ctx, bytes)
-	if err != nil {
-		return err
-	}
-	defer written()
 	places := int64(1)
 	if s.throttle.rowsPerSecond() > 0 { // a build cannot be slowed, but it can go alone
 		places = int64(s.options.Workers)
@@ -99,11 +94,13 @@ func (s *session) buildIndex(t *table, l *load, index string, due int) error {
 	large := bytes > s.options.chunkBytes
 	unused := large && s.throttle.rowsPerSecond() == 0 && !hasClients(s.ctx, s.target.Last())
 	spared := unused && s.from.host != s.to.host
-	done, err := s.throttle.admitUnless(s.ctx, spared)
-	if err != nil {
-		return err
-	}
-	defer done(0)
+	return s.pass(l, cost{bytes: bytes, spared: spared, whole: true}, func() (int64, error) {
+		return 0, s.build(s.latest(t), l, index, large, s.buildSettings(due, unused, spared))
+	})
+}
+
+// buildSettings gives a build its helpers and its memory.
+func (s *session) buildSettings(due int, unused, spared bool) string {
 	width, idle := s.throttle.width(), s.throttle.idleWidth()
 	if spared {
 		width, idle = s.options.Workers, s.options.Workers
@@ -112,12 +109,14 @@ func (s *session) buildIndex(t *table, l *load, index string, due int) error {
 	if unused { // helpers add no writes, and each chunk that there is room for stands for two cores
 		processes = min(max(2*idle/together, 1), idle)
 	}
-	t = s.latest(t)
 	// A build that found the server's workers all taken would be the last to end, by far.
-	sql := fmt.Sprintf(`SELECT set_config('max_parallel_maintenance_workers', least(%d, ceil(least(current_setting('max_parallel_workers')::int,
+	return fmt.Sprintf(`SELECT set_config('max_parallel_maintenance_workers', least(%d, ceil(least(current_setting('max_parallel_workers')::int,
 		greatest(current_setting('max_worker_processes')::int - 1, 0)) / %d.0))::text, true); SET LOCAL maintenance_work_mem = '%dMB'; `,
-		processes-1, together, max(processes, 4)*sortMegabytes) +
-		t.take("SHARE") + patiently +
+		processes-1, together, max(processes, 4)*sortMegabytes)
+}
+
+func (s *session) build(t *table, l *load, index string, large bool, settings string) error {
+	sql := settings + t.take("SHARE") + patiently +
 		fmt.Sprintf(`SELECT cleave.rebuild_index(%s); SELECT cleave.note_whole(%[1]s::regclass, NULL); `, literal.Text(index))
 	if !large {
 		return s.writeStep(l, sql)

@@ -2,7 +2,9 @@ package replicate
 
 import (
 	"context"
+	"maps"
 	"math"
+	"slices"
 	"sync"
 	"time"
 
@@ -84,7 +86,7 @@ func (s *session) beginVerifying() (err error) {
 	var known bool
 	s.meter.foresee(func(f *forecast) { known = f.copy > 0 && f.verified == 0 })
 	if !known && s.schema.Load() != nil {
-		_, err = s.sizeUp(nil)
+		_, err = s.sizeUp(s.meter.setRows)
 	}
 	return err
 }
@@ -95,67 +97,122 @@ type tableSize struct {
 	Rows, Bytes, Indexes int64
 }
 
+// copyOfTable has the rows that have been copied, and as many as all the pages would have at that rate.
+type copyOfTable struct {
+	relation    uint32
+	rows, inAll int64
+}
+
+// isCopySQL leaves out the loads that are backlogs.
+const isCopySQL = `(filenode <> 0 OR phase = 'new')`
+
 // sizeUp tells the meter how large the tables are, and how far the copy is. It returns their rows, by the target's OIDs.
-func (s *session) sizeUp(loads []*load) (map[uint32]int64, error) {
-	tables, all, unfinished := s.schema.Load(), []uint32{}, map[uint32]bool{}
-	for oid := range tables.bySource {
-		all = append(all, oid)
-	}
-	for _, l := range loads {
-		unfinished[l.Relation] = true
-	}
+func (s *session) sizeUp(tell func(copied, total int64, whole forecast)) (map[uint32]int64, error) {
+	tables := s.schema.Load()
 	found, _ := s.from.pool.Query(s.ctx, `SELECT oid, greatest(reltuples::bigint, pg_stat_get_live_tuples(oid)),
 		(relpages + coalesce((SELECT relpages FROM pg_class WHERE oid = c.reltoastrelid), 0)::bigint) * current_setting('block_size')::int,
-		(SELECT count(*) FROM pg_index WHERE indrelid = c.oid AND indisvalid) FROM pg_class c WHERE oid = ANY ($1)`, all)
+		(SELECT count(*) FROM pg_index WHERE indrelid = c.oid AND indisvalid) FROM pg_class c WHERE oid = ANY ($1)`, slices.Collect(maps.Keys(tables.bySource)))
 	sizes, err := pgx.CollectRows(found, pgx.RowToStructByPos[tableSize])
 	if err != nil {
 		return nil, err
 	}
 	var total, copied int64
-	if err := s.to.pool.QueryRow(s.ctx, `SELECT coalesce(sum(rows), 0) FROM cleave.chunks JOIN cleave.loads USING (relation)
-		WHERE group_id = $1 AND phase IN ('rows', 'indexes')`, s.group).Scan(&copied); err != nil {
+	var next copyOfTable
+	unfinished := map[uint32]copyOfTable{}
+	found, _ = s.to.pool.Query(s.ctx, `SELECT relation, coalesce(sum(rows), 0)::bigint, coalesce(sum(rows) * chunks / sum(units), 0)::bigint
+		FROM (SELECT l.relation, chunks, rows, units FROM cleave.loads l LEFT JOIN cleave.chunks c ON c.relation = l.relation AND phase <> 'new'
+			WHERE group_id = $1 AND `+isCopySQL+`) copies GROUP BY relation, chunks`, s.group)
+	if _, err := pgx.ForEachRow(found, []any{&next.relation, &next.rows, &next.inAll}, func() error { unfinished[next.relation] = next; return nil }); err != nil {
 		return nil, err
 	}
 	var whole forecast
 	rows := map[uint32]int64{}
 	for _, size := range sizes {
-		oid, indexes := tables.bySource[size.OID].target.OID, indexEffort*float64(size.Rows*(size.Indexes+1))
+		oid := tables.bySource[size.OID].target.OID
+		c, copying := unfinished[oid]
+		if c.rows > size.Rows { // the statistics are old, or there are none
+			size.Rows = c.inAll
+		}
+		indexes := indexEffort * float64(size.Rows*(size.Indexes+1))
 		rows[oid], total = size.Rows, total+size.Rows
 		whole.copy, whole.indexes = whole.copy+float64(size.Rows+size.Bytes/bytesPerCopy), whole.indexes+indexes
 		whole.verify += float64(size.Rows + size.Bytes/bytesPerVerify)
-		if unfinished[oid] {
-			whole.unindexed += indexes
+		if copying {
+			whole.unindexed, copied = whole.unindexed+indexes, copied+c.rows
 		} else {
 			copied += size.Rows
 		}
 	}
-	s.meter.setRows(copied, total, whole)
+	tell(copied, total, whole)
 	return rows, nil
 }
 
-// unindexedSQL counts each table's indexes that are still to be built, and one more for its changed rows. Most of a build is writing, which has no helpers.
-const unindexedSQL = `
-	SELECT relation, sum(1 - coalesce(CASE WHEN p.phase ~ 'scanning table' THEN 0.3 * blocks_done / nullif(blocks_total, 0)
-		WHEN p.phase ~ 'sorting' THEN 0.3 ELSE 0.4 + 0.6 * tuples_done / nullif(tuples_total, 0) END, 0))::float8
-		+ CASE WHEN l.phase = 'indexes' THEN 0.5 ELSE 1 END
-	FROM cleave.loads l JOIN pg_index ON indrelid = relation AND indisvalid AND (l.phase = 'new' OR NOT indisready)
-	LEFT JOIN pg_stat_progress_create_index p ON index_relid = indexrelid AND datname = current_database()
-	WHERE group_id = $1 GROUP BY relation, l.phase`
+// unfinishedSQL counts each table's indexes that are still to be built, how far its changed rows have been deleted, and the keys that are left to read again.
+// Most of a build is writing, which has no helpers. It locks no table.
+const unfinishedSQL = `
+	WITH builds AS MATERIALIZED (SELECT * FROM pg_stat_progress_create_index WHERE datname = current_database())
+	SELECT relation, phase, (
+		SELECT coalesce(sum(1 - coalesce(CASE WHEN p.phase ~ 'scanning table' THEN 0.3 * blocks_done / nullif(blocks_total, 0)
+			WHEN p.phase ~ 'sorting' THEN 0.3 ELSE 0.4 + 0.6 * tuples_done / nullif(tuples_total, 0) END, 0)), 0)::float8
+		FROM pg_index LEFT JOIN builds p ON index_relid = indexrelid
+		WHERE indrelid = relation AND indisvalid AND (l.phase = 'new' OR NOT indisready)),
+		coalesce((SELECT least(pages[1]::float8 / chunks / chunk_pages, 1) FROM cleave.sweeps s WHERE s.relation = l.relation AND basis = 'stale rows ' || generation), 0),
+		CASE WHEN phase = 'replay' THEN (SELECT coalesce(max(n) - min(n) + 1, 0) FROM cleave.missing m WHERE m.relation = l.relation) ELSE 0 END
+	FROM cleave.loads l WHERE group_id = $1 AND ` + isCopySQL
 
-// watchIndexes keeps the meter's forecast up to date until stop is called.
-func (s *session) watchIndexes(rows map[uint32]int64) (stop func()) {
+// unfinished is a row of that.
+type unfinished struct {
+	Relation         uint32
+	Phase            string
+	Indexes, Deleted float64
+	Missing          int64
+}
+
+// effort is what is left, in indexes. The changed rows count as one more: half for deleting them, and half for reading so many again.
+func (u unfinished) effort(missingAtFirst int64) float64 {
+	switch u.Phase {
+	case phaseReplay:
+		return 0.5 * float64(u.Missing) / float64(max(missingAtFirst, 1))
+	case phaseIndexes:
+		return u.Indexes + 0.5
+	}
+	return u.Indexes + 1 - 0.5*u.Deleted
+}
+
+// watchLoads keeps the meter's forecast up to date until stop is called.
+func (s *session) watchLoads() (stop func(), err error) {
+	rows, err := s.sizeUp(s.meter.setRows)
+	if err != nil {
+		return nil, err
+	}
+	atFirst := map[uint32]int64{}
+	look := func() {
+		found, _ := s.to.pool.Query(s.ctx, unfinishedSQL, s.group)
+		all, err := pgx.CollectRows(found, pgx.RowToStructByPos[unfinished])
+		if s.check(err) != nil {
+			return
+		}
+		var left float64
+		var missing int64
+		for _, u := range all {
+			atFirst[u.Relation] = max(atFirst[u.Relation], u.Missing)
+			left, missing = left+indexEffort*u.effort(atFirst[u.Relation])*float64(rows[u.Relation]), missing+u.Missing
+		}
+		s.meter.foresee(func(f *forecast) { f.unindexed = min(left, f.indexes) })
+		s.meter.noteLeft(ofRelay, missing)
+	}
+	look()
 	ctx, cancel := context.WithCancel(s.ctx)
 	var watching sync.WaitGroup
 	watching.Go(func() {
 		for sleep.For(ctx, time.Second) {
-			var relation uint32
-			var indexes, left float64
-			found, _ := s.to.pool.Query(s.ctx, unindexedSQL, s.group)
-			_, err := pgx.ForEachRow(found, []any{&relation, &indexes}, func() error { left += indexEffort * indexes * float64(rows[relation]); return nil })
-			if s.check(err) == nil {
-				s.meter.foresee(func(f *forecast) { f.unindexed = min(left, f.indexes) })
+			if s.meter.isOutgrown() {
+				if again, err := s.sizeUp(s.meter.resize); s.check(err) == nil {
+					rows = again
+				}
 			}
+			look()
 		}
 	})
-	return func() { cancel(); watching.Wait() }
+	return func() { cancel(); watching.Wait(); look() }, nil
 }

@@ -20,6 +20,8 @@ import (
 // to learn how long such a commit takes without it. A commit is slow only once the cores are full, and by then clients
 // have queued, so it also counts those stores' idle cores. A few commits wait for a chunk's flush at any pace that would
 // ever end the work, so that much is allowed to the slow ones. See journal/big-table.md.
+//
+// A commit reads nothing, so it also counts the clients that are waiting for a page. See journal/one-gate.md.
 const (
 	probeEvery  = 5 * time.Millisecond
 	probeWindow = 200 * time.Millisecond
@@ -27,6 +29,8 @@ const (
 	tolerance   = 1.5                    // how much slower than quiet a commit may be
 	noise       = 900 * time.Microsecond // on top of that
 	oneFlush    = 10 * time.Millisecond  // and on top of both, for the slow ones
+	moreReaders = 2                      // clients that may wait for a page, on top of the tolerance
+	readersGain = 1.1                    // of their usual number, from one quiet window to the next
 	lagLimit    = time.Second            // the relay comes first
 	keptIdle    = 0.25                   // of a store's cores
 	leastShare  = 0.1                    // so that the work always ends
@@ -38,6 +42,8 @@ const (
 type reading struct {
 	quiet, loaded commits
 	lag           time.Duration
+
+	usualReaders, readers float64 // clients that wait for a page
 }
 
 // commits is the median and the 90th percentile of some probes' times.
@@ -46,7 +52,8 @@ type commits struct{ usual, slow time.Duration }
 // excess is above 1 if the work may be hurting.
 func (r reading) excess() float64 {
 	over := func(loaded, quiet time.Duration) float64 { return float64(loaded-noise) / (tolerance * float64(quiet)) }
-	return max(over(r.loaded.usual, r.quiet.usual), over(r.loaded.slow-oneFlush, r.quiet.slow), float64(r.lag)/float64(lagLimit))
+	return max(over(r.loaded.usual, r.quiet.usual), over(r.loaded.slow-oneFlush, r.quiet.slow), float64(r.lag)/float64(lagLimit),
+		r.readers/(tolerance*r.usualReaders+moreReaders))
 }
 
 // pace is what the governor remembers.
@@ -61,6 +68,24 @@ type pace struct {
 func (p *pace) quiet(latest commits) commits {
 	p.quiets = append(p.quiets[max(len(p.quiets)-2, 0):], latest)
 	return slices.SortedFunc(slices.Values(p.quiets), func(a, b commits) int { return cmp.Compare(a.usual, b.usual) })[len(p.quiets)/2]
+}
+
+// readers is how many clients wait for a page when no work runs. Those that the work has put behind go on queueing after it has stopped, so the
+// number may fall at once, but rises only slowly. It lasts from the copy to the verification.
+type readers struct {
+	mu    sync.Mutex
+	usual float64
+	known bool
+}
+
+func (r *readers) quiet(latest float64) (usual float64) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if r.known {
+		latest = min((latest+r.usual)/2, (r.usual+1)*readersGain)
+	}
+	r.usual, r.known = latest, true
+	return latest
 }
 
 // adjust backs off fast and returns slowly. It doubles only until the work has first hurt. One window that is a little slow may be chance.
@@ -102,7 +127,8 @@ func (st *Stream) govern(ctx context.Context, t *throttle) (stop func()) {
 					time.Sleep(probeEvery)
 				}
 				if t.idle() || r.quiet.usual == 0 { // an index build cannot be held back
-					r.quiet = p.quiet(probe(ctx, pools))
+					latest, waiting := probe(ctx, pools)
+					r.quiet, r.usualReaders = p.quiet(latest), st.readers.quiet(waiting)
 				}
 				quietAt = time.Now()
 			}
@@ -112,14 +138,17 @@ func (st *Stream) govern(ctx context.Context, t *throttle) (stop func()) {
 				continue
 			}
 			fitting := watchCores(ctx, pools)
-			if r.loaded, r.lag = probe(ctx, pools), st.meter.read().Lag; t.isPaused() {
+			r.loaded, r.readers = probe(ctx, pools)
+			r.readers = r.usualReaders + (r.readers-r.usualReaders)*min(p.share, 1) // over a chunk and its rest
+			if r.lag = st.meter.read().Lag; t.isPaused() {
 				continue
 			}
 			most := min(fitting(min(p.share, float64(max(t.underWay(), 1)))), float64(st.options.Workers))
 			p.adjust(most, r)
 			t.noteFitting(most)
 			st.meter.noteShare(p.share, most)
-			slog.Debug("the copy has a new share", "group", st.group, "share", p.share, "most", most, "quiet", r.quiet.usual, "loaded", r.loaded.usual, "slow", r.loaded.slow, "lag", r.lag)
+			slog.Debug("the copy has a new share", "group", st.group, "share", p.share, "most", most, "quiet", r.quiet.usual, "loaded", r.loaded.usual, "slow", r.loaded.slow, "lag", r.lag,
+				"readers", r.readers, "usual readers", r.usualReaders)
 		}
 	})
 	return func() { cancel(); governing.Wait() }
@@ -155,25 +184,42 @@ func (st *Stream) storesWithClients(ctx context.Context) (pools []*pgxpool.Pool)
 	return pools
 }
 
+const isClient = `backend_type = 'client backend' AND application_name <> 'cleave' AND application_name NOT LIKE 'cleave %'`
+
 func hasClients(ctx context.Context, g *store.Grant) (busy bool) {
 	return g.Valid() && g.Pool.QueryRow(ctx, `
 		SELECT EXISTS (
 			SELECT FROM pg_stat_activity
-			WHERE backend_type = 'client backend' AND application_name <> 'cleave' AND application_name NOT LIKE 'cleave %'
-				AND (state = 'active' OR state_change > now() - interval '1 second'))
+			WHERE `+isClient+` AND (state = 'active' OR state_change > now() - interval '1 second'))
 		AND (EXISTS (SELECT FROM cleave.authority WHERE state <> 'follower') OR (SELECT first FROM cleave.meta))`).Scan(&busy) == nil && busy
 }
 
-// probe times a commit in each store in turn.
-func probe(ctx context.Context, pools []*pgxpool.Pool) commits {
+// probe times a commit in each store in turn, and now and then counts the clients that wait for a page there.
+func probe(ctx context.Context, pools []*pgxpool.Pool) (_ commits, readers float64) {
+	const countEvery = probeWindow / 5
 	var times []time.Duration
+	var counts []float64
 	for start := time.Now(); time.Since(start) < probeWindow && ctx.Err() == nil || len(times) == 0; time.Sleep(probeEvery) {
 		began := time.Now()
 		for _, pool := range pools {
 			_ = store.Sync(ctx, pool) // a failure is the session's to notice
 		}
-		times = append(times, time.Since(began))
+		if times = append(times, time.Since(began)); time.Since(start) >= time.Duration(len(counts))*countEvery {
+			counts = append(counts, countReaders(ctx, pools))
+		}
 	}
 	slices.Sort(times)
-	return commits{times[len(times)/2], times[len(times)*9/10]}
+	slices.Sort(counts)
+	return commits{times[len(times)/2], times[len(times)*9/10]}, counts[len(counts)/2]
+}
+
+// countReaders includes those that must first write a page to make room.
+func countReaders(ctx context.Context, pools []*pgxpool.Pool) (all float64) {
+	for _, pool := range pools {
+		var n float64
+		_ = pool.QueryRow(ctx, `SELECT count(*) FROM pg_stat_get_activity(NULL)
+			WHERE lower(wait_event) IN ('datafileread', 'datafilewrite', 'bufferio', 'aioiocompletion') AND `+isClient).Scan(&n)
+		all += n
+	}
+	return all
 }

@@ -93,3 +93,30 @@ func TestOnlyTheCoresThatAStoreMayUseAreSpare(t *testing.T) {
 	_, known := parseTicks("", "").spareSince(parseTicks("", ""))
 	require.False(t, known)
 }
+
+func TestClientsThatWaitForPagesSlowTheWork(t *testing.T) {
+	usual := commits{time.Millisecond, time.Millisecond}
+	var known readers
+	excess := func(quiet, loaded float64) float64 {
+		return reading{quiet: usual, loaded: usual, usualReaders: known.quiet(quiet), readers: loaded}.excess()
+	}
+	require.Less(t, excess(4, 6), 1.0)
+	require.Greater(t, excess(4, 20), 2.0)
+	for range 6 {
+		require.Greater(t, excess(100, 100), 2.0, "clients that are behind queue in a quiet window too")
+	}
+	for range 30 {
+		excess(100, 100)
+	}
+	require.Less(t, excess(100, 100), 1.0, "a load that has risen for good")
+}
+
+func TestKeysAreReadAgainInSlicesOfAboutOneLength(t *testing.T) {
+	var r replayed
+	r.note(firstReplayKeys, time.Millisecond, replayTime)
+	require.Equal(t, 4*firstReplayKeys, r.inTime)
+	r.note(2000, 10*replayTime, replayTime)
+	require.InDelta(t, 200, r.inTime, 1)
+	r.note(200, time.Hour, replayTime)
+	require.Equal(t, leastReplayKeys, r.inTime)
+}

@@ -2,6 +2,7 @@ package replicate
 
 import (
 	"encoding/binary"
+	"fmt"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -12,8 +13,19 @@ type tid uint64
 
 func (t tid) page() int64 { return int64(t >> 16) }
 
+func (t tid) String() string { return fmt.Sprintf("(%d,%d)", t.page(), uint16(t)) }
+
 // hashedRowBytes is the length of a row's hash followed by its place, as a store sends them.
 const hashedRowBytes = 8 + 6
+
+// hashedRows is the aggregate that sends them.
+func hashedRows(hash string) string {
+	return `encode(coalesce(string_agg(int8send(` + hash + `) || tidsend(t.ctid), NULL), ''), 'base64')`
+}
+
+func splitHashedRow(row []byte) (hash uint64, place tid) {
+	return binary.BigEndian.Uint64(row), tid(binary.BigEndian.Uint64(row[6:]) & (1<<48 - 1))
+}
 
 // pairing cancels the rows of two heaps against each other, by their hashes. A copy has its rows in nearly the order of
 // their source, so few wait for long. The order decides only how many are left over, and never whether one is.
@@ -66,7 +78,7 @@ func (p *pairing) add(side int, rows []byte) {
 	for i := range uint64(len(p.shards)) {
 		adding.Go(func() {
 			for row := range slices.Chunk(rows, hashedRowBytes) {
-				hash, place := binary.BigEndian.Uint64(row), tid(binary.BigEndian.Uint64(row[6:])&(1<<48-1))
+				hash, place := splitHashedRow(row)
 				if hash%uint64(len(p.shards)) == i && p.shards[i].add(side, hash, place) && !met.Load() {
 					met.Store(true)
 				}

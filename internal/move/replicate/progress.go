@@ -19,6 +19,8 @@ type Progress struct {
 	RowsTotal     int64   // an estimate
 	RowsPerSecond float64 // the backfill's, of late
 
+	ChangedLeft int64 // the changed rows that the present steps have yet to deal with; an estimate
+
 	Done float64       // the part of the copy, the indexes and their verification together
 	Left time.Duration // for those; zero if it is unknown
 
@@ -76,6 +78,7 @@ type meter struct {
 	backlog       bool
 	restarts      map[uint32]restarts // by the target's table, or ofRelay and its like
 	at            map[Step]int        // how many tables are
+	left          map[uint32]int64    // changed rows, likewise by the table
 	rows, total   int64
 	history       []rowCount // the values of rows within the rate's window, and one before
 	caughtUp      time.Time  // when the last whole batch took its snapshot, or else the first batch began
@@ -95,6 +98,9 @@ func (m *meter) read() Progress {
 		MeasuredAt: m.ended, Problem: cmp.Or(m.relay.Problem(), m.copier.Problem(), m.cramped), Fault: cmp.Or(m.relay.Fault(), m.copier.Fault()),
 	}
 	p.Backlog, p.Restarts = m.backlog, m.describeRestarts()
+	for _, rows := range m.left {
+		p.ChangedLeft += rows
+	}
 	if m.copied {
 		p.RowsTotal = m.rows
 	} else if len(m.history) > 0 {
@@ -177,6 +183,33 @@ func (m *meter) noteCramped(why string) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	m.cramped = why
+}
+
+func (m *meter) noteLeft(table uint32, rows int64) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	if m.left == nil {
+		m.left = map[uint32]int64{}
+	}
+	if m.left[table] = rows; rows == 0 {
+		delete(m.left, table)
+	}
+}
+
+// isOutgrown says that far more rows have been copied than were expected.
+func (m *meter) isOutgrown() bool {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	return m.rows > m.total+m.total/10
+}
+
+// resize is setRows for a copy that is under way, whose chunks are being counted.
+func (m *meter) resize(_, total int64, whole forecast) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	f := &m.forecast
+	m.total, f.copy, f.indexes, f.verify, f.unindexed = max(total, m.rows), whole.copy, whole.indexes, whole.verify, whole.unindexed
+	f.restart()
 }
 
 func (m *meter) setRows(rows, total int64, whole forecast) {

@@ -27,3 +27,12 @@ func TestProgressCoversIndexesAndVerification(t *testing.T) {
 	f.restart()
 	require.Zero(t, f.left(0.5))
 }
+
+func TestATableWithNoStatisticsIsSizedUpByItsCopy(t *testing.T) {
+	m := newMove(t, `CREATE TABLE t (id int PRIMARY KEY) WITH (autovacuum_enabled = off)`, `SET LOCAL track_counts = off; INSERT INTO t SELECT generate_series(1, 200000)`)
+	m.write(`SELECT pg_stat_reset_single_table_counters('t'::regclass)`)
+	m.limit = 500
+	m.install()
+	m.run()
+	m.await("an estimate", func() bool { p := m.stream.Progress(); return p.RowsTotal > 100_000 && 0 < p.Done && p.Done < 0.5 })
+}

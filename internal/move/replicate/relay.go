@@ -38,7 +38,9 @@ func (s *session) relayLoop() {
 			}
 			pause = 0
 			err := s.relay(nil)
-			s.meter.noteStep(ofRelay, "the relay's batch", time.Since(s.batched), err)
+			if !errors.Is(err, errBacklog) {
+				s.meter.noteStep(ofRelay, "the relay's batch", time.Since(s.batched), err)
+			}
 			return err
 		})
 		if err != nil || time.Since(trimmed) > trimEvery {
@@ -112,7 +114,9 @@ func (s *session) relay(then func(*batch) error) (err error) {
 		if b.durable = syncing.Wait; work {
 			b.parksAll = b.entries > s.options.mostEntries || s.setbacks.lost > s.options.mayLose && b.entries >= smallBatch
 			err = s.check(b.apply())
-			s.setbacks.note(time.Since(began), err)
+			if !errors.Is(err, errBacklog) {
+				s.setbacks.note(time.Since(began), err)
+			}
 		}
 		if err := cmp.Or(s.check(b.durable()), err); err != nil {
 			return err
@@ -126,7 +130,7 @@ func (s *session) relay(then func(*batch) error) (err error) {
 	}
 	if len(s.loads) == 0 {
 		s.lenient.Store(false)
-		s.replayed = 0
+		s.replayed = replayed{}
 	}
 	s.meter.endBatch(began, b.keys, len(s.loads) == s.backlogs(), s.backlogs() > 0)
 	if then != nil {

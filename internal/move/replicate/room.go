@@ -36,6 +36,9 @@ type room struct {
 
 // awaitRoom waits until the target can take so many bytes, and as many again for the log or a sort. The caller reports the work's end to done.
 func (s *session) awaitRoom(ctx context.Context, bytes int64) (done func(), err error) {
+	if bytes == 0 {
+		return func() {}, nil
+	}
 	r, need := &s.room, 2*bytes
 	for waited := false; ; waited = true {
 		lack, err := s.claimRoom(need)
@@ -58,7 +61,7 @@ func (r *room) release(bytes int64) {
 	r.promised -= bytes
 }
 
-// awaitRoomToPark holds the relay back, after a batch that has parked changes for a copy, while the target has no room for as many again.
+// awaitRoomToPark holds the relay back, after a batch that has parked changes for a copy or read its rows again, while the target has no room for as many again.
 // They wait in the owner's outbox instead, which has a cap.
 func (s *session) awaitRoomToPark() error {
 	bytes := s.parked.Swap(0)
@@ -70,6 +73,16 @@ func (s *session) awaitRoomToPark() error {
 		done()
 	}
 	return s.check(err)
+}
+
+// hasRoom does not wait.
+func (s *session) hasRoom(bytes int64) (bool, error) {
+	lack, err := s.claimRoom(2 * bytes)
+	if err != nil || lack > 0 {
+		return false, err
+	}
+	s.room.release(2 * bytes)
+	return true, nil
 }
 
 func (s *session) claimRoom(need int64) (lack int64, err error) {

@@ -4,12 +4,14 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"io"
 	"sync"
 	"sync/atomic"
 	"time"
 
 	"github.com/jackc/pgx/v5"
 	"github.com/jackc/pgx/v5/pgconn"
+	"github.com/jackc/pgx/v5/pgproto3"
 	"github.com/jackc/pgx/v5/pgxpool"
 	"golang.org/x/sync/semaphore"
 
@@ -29,8 +31,9 @@ type session struct {
 	lenient  atomic.Bool   // a row has failed a check, which may be one that is NOT VALID
 	wake     chan struct{} // tells the backfill that there is a new load
 	analyzed sync.Map      // the generations of the loads that have their statistics
+	stale    sync.Map      // the *staleKeys of each table whose changed rows are being deleted, for when DDL interrupts that
 	room     room
-	parked   atomic.Int64        // bytes that batches have parked for copies, and not yet found room for
+	parked   atomic.Int64        // bytes that batches have written for copies, and not yet found room for
 	builds   *semaphore.Weighted // of indexes
 
 	replaceUntil sync.Map // the time until which each of the target's tables is not updated in place
@@ -41,7 +44,7 @@ type session struct {
 	batched  time.Time        // when the last batch began
 	loads    map[uint32]*load // by the target's OID; nil when they must be read again
 	weight   int              // of the last batch's rows, in keys
-	replayed int              // keys that have been read again, since there were none to
+	replayed replayed
 	setbacks setbacks
 	outdated bool // the last batch failed, so the schema must be read again
 }
@@ -117,6 +120,7 @@ func (s *session) connectTo(at *store.Store) (*side, error) {
 		}
 	}
 	store.ForBulk(config.ConnConfig)
+	config.ConnConfig.BuildFrontend = func(r io.Reader, w io.Writer) *pgproto3.Frontend { return pgproto3.NewFrontend(newSplitter(r), w) }
 	config.MaxConns = int32(4*max(s.options.Workers, mostWorkers) + 4) // so that the backfill and a verification never starve the relay
 	config.MaxConnIdleTime, config.HealthCheckPeriod = idleLimit, idleLimit/3
 	config.AfterConnect = func(ctx context.Context, conn *pgx.Conn) error {

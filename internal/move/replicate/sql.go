@@ -135,14 +135,6 @@ func (t *table) keyIn(keys string) string {
 		keys, t.relation(), match)
 }
 
-// keyInByScan is keyIn for a table whose indexes are suspended.
-func (t *table) keyInByScan(keys string) string {
-	if c := t.Key[0]; len(t.Key) == 1 && c.Exact && c.Collation == "" {
-		return fmt.Sprintf(`t.%s::%s IN (SELECT %s FROM %s c)`, c.Name, c.Type, c.read("key"), keys)
-	}
-	return fmt.Sprintf(`EXISTS (SELECT FROM %s c WHERE c.key = %s)`, keys, t.source.KeyText)
-}
-
 func (t *table) keyAmong(keys []string) string {
 	if c := t.Key[0]; len(t.Key) == 1 && c.Exact {
 		// The subquery keeps the planner from estimating each key.
@@ -206,41 +198,38 @@ func (t *table) tallyPiece(p piece) string {
 
 // settle uses up a table's parked changes. With a key, their rows are deleted, to be read again. With none, they are
 // applied, but for those that their page's chunk already showed.
-func (t *table) settle(indexed bool) string {
-	return t.settleSome(indexed, fmt.Sprint(`relation = `, t.target.OID))
-}
+func (t *table) settle() string { return t.settleSome(fmt.Sprint(`relation = `, t.target.OID)) }
 
-func (t *table) settleSome(indexed bool, which string) string {
-	taken := fmt.Sprintf(`WITH taken AS (DELETE FROM cleave.parked WHERE %s RETURNING *), `, which)
+func (t *table) settleSome(which string) string {
 	if t.keyless() {
-		return byScan + t.usingKeys(taken+fmt.Sprintf(`firsts AS (SELECT array_agg(n ORDER BY n) FROM cleave.chunks WHERE relation = %[1]d), changes AS (
+		return byScan + t.usingKeys(taking(which)+fmt.Sprintf(`firsts AS (SELECT array_agg(n ORDER BY n) FROM cleave.chunks WHERE relation = %[1]d), changes AS (
 			SELECT p.key, p.n FROM taken p
 			LEFT JOIN cleave.loads l ON l.relation = %[1]d
 			LEFT JOIN cleave.chunks c ON c.relation = %[1]d AND c.n = (TABLE firsts)[width_bucket(least(p.page / l.chunk_pages, l.chunks)::int, (TABLE firsts))]
 			WHERE pg_visible_in_snapshot(p.xid, c.snapshot) IS NOT TRUE)`, t.target.OID), "changes", t.tally()) + t.afterTally()
 	}
-	plan, stale := byScan, t.keyInByScan("stale")
-	if indexed {
-		plan, stale = byIndex, t.keyIn("stale")
-	}
-	return plan + t.usingKeys(taken+fmt.Sprintf(`stale AS MATERIALIZED (SELECT DISTINCT key, 0 AS n FROM taken ORDER BY key),
-		noted AS (INSERT INTO cleave.missing (relation, key) SELECT %d, key FROM stale ORDER BY length(key), key) `, t.target.OID),
-		"stale", t.delete(stale))
+	return byIndex + t.usingKeys(t.notingMissing(which), "stale", t.delete(t.keyIn("stale")))
 }
 
-// settleUnindexed is settle for a table whose indexes are suspended, which takes a scan of all its rows. No DELETE has parallel workers,
-// so a query finds the rows first. They may be more than an array holds.
-func (t *table) settleUnindexed(helpers int) string {
-	if t.keyless() || t.Confined || helpers == 0 {
-		return t.settle(false)
-	}
-	return byScan + fmt.Sprintf(`WITH taken AS (DELETE FROM cleave.parked WHERE relation = %[1]d RETURNING key)
-		INSERT INTO cleave.missing (relation, key) SELECT %[1]d, key FROM taken GROUP BY key ORDER BY length(key), key;
-		SET LOCAL max_parallel_workers_per_gather = %[2]d; SET LOCAL parallel_tuple_cost = 0; SET LOCAL enable_mergejoin = off;
-		SELECT cleave.temporary_ddl(%[3]s); SET LOCAL enable_hashjoin = off; SET LOCAL enable_nestloop = on;
-		DELETE FROM ONLY %[4]s t USING (SELECT place FROM pg_temp.cleave_stale ORDER BY place) stale WHERE t.ctid = stale.place; `,
-		t.target.OID, helpers,
-		literal.Text(fmt.Sprintf(`CREATE TEMP TABLE cleave_stale ON COMMIT DROP AS SELECT t.ctid AS place FROM ONLY %s t WHERE %s`,
-			t.Name, t.keyInByScan(fmt.Sprintf(`(SELECT key FROM cleave.missing WHERE relation = %d)`, t.target.OID)))),
-		t.Name)
+func taking(which string) string {
+	return fmt.Sprintf(`WITH taken AS (DELETE FROM cleave.parked WHERE %s RETURNING *), `, which)
+}
+
+// notingMissing is a WITH list that moves some parked keys to cleave.missing. Its item stale has them.
+func (t *table) notingMissing(which string) string {
+	return taking(which) + fmt.Sprintf(`stale AS MATERIALIZED (SELECT DISTINCT key, 0 AS n FROM taken ORDER BY key),
+		noted AS (INSERT INTO cleave.missing (relation, key) SELECT %d, key FROM stale ORDER BY length(key), key) `, t.target.OID)
+}
+
+// deleteMissing deletes the rows at some places, if their keys are among some of cleave.missing.
+func (t *table) deleteMissing(places, numbers []string) string {
+	stale := fmt.Sprintf(`WITH stale AS MATERIALIZED (SELECT m.key, 0 AS n FROM unnest(%s::bigint[]) wanted,
+		LATERAL (SELECT key FROM cleave.missing WHERE relation = %d AND n = wanted OFFSET 0) m) `, arrayLiteral(numbers), t.target.OID)
+	// The planner must not join the two lists row by row, whatever it takes their lengths to be.
+	return byIndex + t.usingKeys(stale, "stale", t.delete(fmt.Sprintf(`t.ctid = ANY (ARRAY(
+		SELECT place FROM (
+			SELECT place, bool_or(place IS NULL) OVER (PARTITION BY key) AS missing FROM (
+				SELECT t.ctid AS place, (%s) COLLATE "C" AS key FROM ONLY %s t WHERE t.ctid = ANY (%s::tid[])
+				UNION ALL SELECT NULL, key COLLATE "C" FROM stale) listed) paired
+		WHERE missing AND place IS NOT NULL))`, t.source.KeyText, t.relation(), arrayLiteral(places))))
 }

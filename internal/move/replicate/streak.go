@@ -16,6 +16,11 @@ const (
 	faultAfter      = 5 * time.Second
 )
 
+const (
+	ioError       = "58030"
+	internalError = "XX000"
+)
+
 // Streak tells an error that trying again will not cure from one that passes. The zero value has seen none.
 type Streak struct {
 	last error
@@ -68,6 +73,9 @@ func (s *Streak) Fault() string {
 // hopeless says whether an error is of a kind that neither waiting nor a failover cures.
 func hopeless(err error) bool {
 	code := sqlstate.Of(err)
+	if e, ok := errors.AsType[*pgconn.PgError](err); code == ioError || ok && code == internalError && e.SeverityUnlocalized == "FATAL" {
+		return false // a login that cannot write its file on a full disk says only the second
+	}
 	return sqlstate.IsRefusal(err) || errors.Is(err, errSourceRewound) ||
 		strings.HasPrefix(code, "XX") || code == sqlstate.NotInState || code == sqlstate.StaleEpoch
 }

@@ -6,6 +6,7 @@ import (
 	"testing/synctest"
 	"time"
 
+	"github.com/jackc/pgx/v5/pgconn"
 	"github.com/stretchr/testify/require"
 
 	"cleave/internal/pg/sqlstate"
@@ -14,6 +15,7 @@ import (
 func TestOnlyAnErrorThatKeepsComingIsAFault(t *testing.T) {
 	check, lost := sqlstate.Errorf("23514", "a row fails"), errors.New("connection lost")
 	check.Where = "PL/pgSQL function fold(text) line 1\nSQL statement"
+	full := &pgconn.PgError{SeverityUnlocalized: "FATAL", Code: "XX000", Message: "could not write init file"}
 	gone := func(table string) error { return sqlstate.Errorf("42P01", "no table %s", table) }
 	const fault = "ERROR: a row fails (SQLSTATE 23514), in PL/pgSQL function fold(text) line 1"
 	for name, c := range map[string]struct {
@@ -27,6 +29,7 @@ func TestOnlyAnErrorThatKeepsComingIsAFault(t *testing.T) {
 		"once, in a long copy": {[]error{check}, time.Hour, ""},
 		"another each time":    {[]error{gone("a"), gone("b"), gone("c")}, time.Hour, ""},
 		"between successes":    {[]error{check, check, nil, check}, time.Hour, ""},
+		"a full disk":          {[]error{full, full, full}, time.Hour, ""},
 		"an outage":            {[]error{lost, lost, lost}, time.Hour, ""},
 	} {
 		synctest.Test(t, func(t *testing.T) {

@@ -30,6 +30,7 @@ type Options struct {
 	mayLose     time.Duration      // to DDL, before a batch is relayed in slices
 	mostEntries int64              // of a batch that is not, since it holds one snapshot of the owner
 	mostTallied int64              // of a keyless table's changes in one statement, whose array of rows holds 67 million
+	staleKeys   int64              // that are looked for in one pass over a copy
 	label       string             // ends the name of each connection
 	at          func(point string) // called at the dangerous moments
 }
@@ -47,6 +48,7 @@ type Stream struct {
 	drains         atomic.Int32 // likewise
 	yields         yieldCounts
 	builders       builders
+	readers        readers
 
 	mu      sync.Mutex
 	session *session      // nil between sessions
@@ -63,6 +65,7 @@ func New(group int, source, target *store.Store, o Options) *Stream {
 	o.mayLose = cmp.Or(o.mayLose, time.Second)
 	o.mostEntries = cmp.Or(o.mostEntries, 4<<20)
 	o.mostTallied = cmp.Or(o.mostTallied, 16<<20)
+	o.staleKeys = cmp.Or(o.staleKeys, 1<<placeBits)
 	if o.at == nil {
 		o.at = crashpoint.Hit
 	}

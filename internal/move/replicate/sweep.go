@@ -159,8 +159,8 @@ func (w *sweep) readAhead(ctx context.Context, tasks *errgroup.Group, side int, 
 func (w *sweep) hashPages(s *session, side int, page int64) (read *cursor, err error) {
 	err = s.reading(w.relation, side, func(t *table, conn *pgx.Conn) error {
 		read = s.cursor(conn, t, t.ends()[side], fmt.Sprintf(`
-			SELECT encode(coalesce(string_agg(int8send(%s) || tidsend(t.ctid), NULL), ''), 'base64'), pg_relation_filenode(%d)::bigint
-			FROM ONLY %s t WHERE t.ctid >= '(%d,0)' AND t.ctid < '(%d,0)'`, t.rowHash(), t.ends()[side].OID, t.relation(), page, page+w.step))
+			SELECT %s, pg_relation_filenode(%d)::bigint
+			FROM ONLY %s t WHERE t.ctid >= '(%d,0)' AND t.ctid < '(%d,0)'`, hashedRows(t.rowHash()), t.ends()[side].OID, t.relation(), page, page+w.step))
 		return read.close()
 	})
 	return read, err
@@ -169,17 +169,21 @@ func (w *sweep) hashPages(s *session, side int, page int64) (read *cursor, err e
 // reading lends f a transaction that has opened a table in one store.
 func (s *session) reading(relation uint32, side int, f func(*table, *pgx.Conn) error) error {
 	return s.withTable(relation, func(t *table) error {
-		conn, err := s.sides()[side].pool.Acquire(s.ctx)
-		if err != nil {
-			return err
-		}
-		defer conn.Release()
-		defer s.rollback(conn.Conn())
-		if err := exec(s.ctx, conn.Conn(), beginReading+byIndex+t.open(t.ends()[side], "ACCESS SHARE")); err != nil {
-			return err
-		}
-		return f(t, conn.Conn())
+		return s.opened(s.sides()[side], t, t.ends()[side], func(conn *pgx.Conn) error { return f(t, conn) })
 	})
+}
+
+func (s *session) opened(in *side, t *table, at end, f func(*pgx.Conn) error) error {
+	conn, err := in.pool.Acquire(s.ctx)
+	if err != nil {
+		return err
+	}
+	defer conn.Release()
+	defer s.rollback(conn.Conn())
+	if err := exec(s.ctx, conn.Conn(), beginReading+byIndex+t.open(at, "ACCESS SHARE")); err != nil {
+		return err
+	}
+	return f(conn.Conn())
 }
 
 // stretch is the rows before a mark that have found no equal, and are in no earlier stretch.
@@ -235,9 +239,13 @@ func (w *sweep) pair(ctx context.Context, at mark, runs [2]chan chan []byte, str
 func (w *sweep) settle(ctx context.Context, next stretch) error {
 	checks, checking := errgroup.WithContext(ctx)
 	checks.SetLimit(w.options.Workers)
+	left := int64(len(next.strays[0]) + len(next.strays[1]))
+	defer w.meter.noteLeft(w.finding.table.target.OID, 0)
 	for side, strays := range next.strays {
 		slices.Sort(strays)
 		for some := range slices.Chunk(strays, strayKeys) {
+			w.meter.noteLeft(w.finding.table.target.OID, left)
+			left -= int64(len(some))
 			checks.Go(func() error { return w.compareStrays(checking, side, some) })
 		}
 	}
@@ -256,7 +264,7 @@ func (w *sweep) settle(ctx context.Context, next stretch) error {
 func (w *sweep) compareStrays(ctx context.Context, side int, strays []tid) error {
 	places := make([]string, len(strays))
 	for i, place := range strays {
-		places[i] = fmt.Sprintf("(%d,%d)", place.page(), uint16(place))
+		places[i] = place.String()
 	}
 	sp, err := paced(ctx, w.verifier, func(s *session) (sp span, err error) {
 		err = s.reading(w.relation, side, func(t *table, conn *pgx.Conn) error {
