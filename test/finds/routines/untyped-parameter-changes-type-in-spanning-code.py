@@ -1,0 +1,35 @@
+#!/usr/bin/python3
+# Expected to fail.
+"""An upsert uses one parameter in VALUES and in DO UPDATE, and gives it no type, as node-postgres and PQexecParams do. PostgreSQL takes the type from its first
+use, the numeric column, and stores $1 / 2 as 2.5. If a BEFORE INSERT trigger reads another store, a router stores 2, and a value of 5.5 gets 22P02.
+A spanning function's named arguments change their types likewise. There is no fault. Breaks W2 and T1.
+Cause: insertOf in internal/cross/routine/before.go drops the VALUES and keeps the client's type 0, so the store infers it from the later use.
+argumentsFor in function.go casts the arguments in the function's order. CONTROL=1 gives the parameter its type."""
+import pathlib
+import sys
+
+from pair import pair
+from rig import CONTROL
+
+sys.path.insert(0, str(pathlib.Path(__file__).resolve().parents[1] / "clients"))
+from wire import SYNC, Client, bind, execute, parse
+
+SCHEMA = """CREATE TABLE a_offers (product int PRIMARY KEY, name text, price numeric); CREATE TABLE b_products (id int PRIMARY KEY, name text);
+INSERT INTO a_offers VALUES (1, 'tea', 10); INSERT INTO b_products VALUES (1, 'tea');
+CREATE FUNCTION label() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN SELECT name INTO NEW.name FROM b_products WHERE id = NEW.product; RETURN NEW; END $$;
+CREATE TRIGGER label BEFORE INSERT ON a_offers FOR EACH ROW EXECUTE FUNCTION label();
+CREATE FUNCTION offer(price numeric, discount numeric) RETURNS numeric LANGUAGE plpgsql AS $$
+BEGIN PERFORM FROM b_products; INSERT INTO a_offers VALUES (2, '', price - discount); RETURN price - discount; END $$"""
+STATEMENTS = (
+    "INSERT INTO a_offers (product, price) VALUES (1, $1) ON CONFLICT (product) DO UPDATE SET price = $1 / 2",
+    "SELECT offer(discount => $1 / 2, price => $1)",
+)
+NUMERIC = 1700
+
+with pair(SCHEMA, s2="") as p:
+    ours, theirs = (Client(dsn, timeout=120) for dsn in p.dsns)
+    for sql in STATEMENTS:
+        messages = parse(sql, oids=[NUMERIC] if CONTROL else []) + bind([5]) + execute() + SYNC
+        p.judge(sql, theirs.ask(messages), ours.ask(messages))
+    p.compare("SELECT product, price::text FROM a_offers ORDER BY 1")
+    p.finish()
