@@ -30,9 +30,10 @@ type call struct {
 	counted   string   // see countedSQL
 	failsLate bool     // it is a write that can fail after its last row
 	listed    *listed
-	trial     string      // see writer.trial
-	tried     atomic.Bool // it has succeeded after that
-	described string      // the start of a query over its results, if it fills a record and the database has domains
+	trial     string         // see writer.trial
+	tried     atomic.Bool    // it has succeeded after that
+	shown     map[int]string // see shownSamples, if it fills a record
+	described string         // the start of a query over its results, if it fills a record and the database has domains
 }
 
 // use is what a copy does with a call's rows.
@@ -196,7 +197,9 @@ func (w *writer) add(c *call, tree *pg.Node, u use) string {
 	c.number, c.use = len(w.calls), u
 	w.calls = append(w.calls, c)
 	c.trial = w.trial(tree)
-	w.bind(c, tree)
+	if w.bind(c, tree); c.record && w.err == nil {
+		c.shown = shownSamples(c, tree)
+	}
 	if c.sql = w.print(tree); c.record && w.catalog.HasDomains() {
 		c.described = w.print(after(tree))
 	}

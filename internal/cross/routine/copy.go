@@ -40,6 +40,7 @@ type Copy struct {
 	body            string   // has a mark for each part that depends on the types of a call's results
 	straight        bool     // see runStraight
 	countsMatter    bool     // it looks at FOUND or ROW_COUNT
+	setsField       bool     // it assigns to a field of a record
 	fields          []string // those of a trigger's rows that it names
 	wholeRows       bool     // it may look at the others too
 	collates        bool     // a variable's collation may matter to it
@@ -123,6 +124,7 @@ func (c *Copy) make(cache *analyze.Cache) error {
 	}
 	c.body = fmt.Sprintf("<<%s>> DECLARE %s BEGIN %s %s END;", quote(c.function.Name), &w.declarations, markOf(0, proofMark), body)
 	w.refuseSystemColumns()
+	w.refuseLostModifiers()
 	takesName := c.trigger.Table == nil && slices.ContainsFunc(c.inputs, func(input column) bool { return input.sqlType == `"name"` })
 	if c.collates && (takesName || w.keepsName) {
 		w.fail("takes a name, or keeps a text that is made of one in a record, which gives it collation C")

@@ -177,7 +177,7 @@ func (w *writer) assignment() string {
 	if w.refill(w.at); w.isRecord(w.at) {
 		w.fillings = append(w.fillings, filling{sample: w.recordAt(w.at)})
 	}
-	target := w.until(":", "=")
+	target := w.target(":", "=")
 	if w.take(":"); strings.Contains(target, "(") {
 		w.fail("calls a function in a subscript")
 	}
@@ -328,7 +328,7 @@ func (w *writer) loopHead() (ahead, head string) {
 		}
 		return "", "WHILE " + test + " LOOP "
 	case w.take("foreach"):
-		target := w.until("in")
+		target := w.target("in")
 		w.expect("in", "array")
 		head = "FOREACH " + target + " IN ARRAY " + w.expression(w.until("loop")) + " LOOP "
 	case w.take("for"):
@@ -341,7 +341,7 @@ func (w *writer) loopHead() (ahead, head string) {
 
 func (w *writer) forHead() string {
 	first := w.at
-	head := "FOR " + w.until("in") + " IN "
+	head := "FOR " + w.target("in") + " IN "
 	if w.expect("in"); w.take("reverse") {
 		head += "REVERSE "
 	}
@@ -496,7 +496,7 @@ func (w *writer) diagnostics(count string) string {
 	w.expect("get")
 	w.take("current")
 	w.expect("diagnostics")
-	target := w.until(":", "=")
+	target := w.target(":", "=")
 	if w.take(":"); count == "" || !w.take("=", "row_count", ";") {
 		w.fail("has GET DIAGNOSTICS for more than the ROW_COUNT of the statement just before it")
 	}
@@ -520,6 +520,7 @@ func (w *writer) query() string {
 		for w.name(); w.take(".") || w.take(","); {
 			w.name()
 		}
+		w.noteTargets(intoAt)
 	}
 	into := w.since(intoAt)
 	sql += " " + w.rest()

@@ -286,6 +286,9 @@ func (r *run) bound(sql string, values []value) (q wire.Query) {
 // keep takes a call's rows.
 func (r *run) keep(c *call, values []value, a Answer) error {
 	columns, err := r.resultsOf(r.session, c, a.Columns, func(n int) string { return "NULL::" + values[n-1].sqlType })
+	if err == nil {
+		err = r.withModifiers(c, values, columns)
+	}
 	if err != nil {
 		return r.blame(err)
 	}

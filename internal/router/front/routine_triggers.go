@@ -7,6 +7,7 @@ import (
 
 	"cleave/internal/cross/routine"
 	"cleave/internal/pg/sqlstate"
+	"cleave/internal/pg/unsupported"
 	"cleave/internal/pg/wire"
 	"cleave/internal/router/reply"
 	"cleave/internal/router/state"
@@ -58,7 +59,11 @@ func (s *session) fireAround(r *state.Request, handed analyze.Statement) (string
 		return "", err
 	}
 	tag, err := s.fireAfter(r, second.Round, rows)
-	if err == nil && second.Rows >= 0 && pgconn.NewCommandTag(tag).RowsAffected() != second.Rows {
+	switch {
+	case err != nil || second.Rows < 0:
+	case tag == wire.Suspended && int64(r.Portal.MaxRows) < second.Rows: // nothing tells how many it has written
+		return "", unsupported.StoredCode.Errorf("the statement's BEFORE trigger uses several stores, so its client must ask for all the rows that it returns at once")
+	case tag != wire.Suspended && pgconn.NewCommandTag(tag).RowsAffected() != second.Rows:
 		return "", sqlstate.Errorf(sqlstate.Retry, "could not serialize access: a row has ceased to match while its triggers ran")
 	}
 	return tag, err

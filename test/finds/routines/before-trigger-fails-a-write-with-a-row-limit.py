@@ -1,9 +1,6 @@
 #!/usr/bin/python3
-# Expected to fail.
-"""UPDATE ... RETURNING of one row, whose BEFORE trigger reads another store, gets 40001 on every try if its Execute asks for one row. That is how asyncpg's
-fetchrow and fetchval send it. No other client is there, and there is no fault. Breaks W2, and the advice to run a 40001 again.
-Cause: fireAround in internal/router/front/routine_triggers.go compares the tag's count with the rows that it expects, and a suspended portal has no tag.
-CONTROL=1 asks for all rows."""
+"""UPDATE ... RETURNING of one row, whose BEFORE trigger reads another store, succeeds if its Execute asks for one row, as asyncpg's fetchrow does.
+One of more rows than that is refused, and changes nothing. CONTROL=1 asks for all rows."""
 import pathlib
 import sys
 
@@ -18,11 +15,12 @@ INSERT INTO a_lines VALUES (1, 1, 10); INSERT INTO b_products VALUES (1, 10), (2
 CREATE FUNCTION reprice() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN SELECT price INTO NEW.price FROM b_products WHERE id = NEW.product; RETURN NEW; END $$;
 CREATE TRIGGER reprice BEFORE UPDATE ON a_lines FOR EACH ROW EXECUTE FUNCTION reprice()"""
 UPDATE = parse("UPDATE a_lines SET product = 2 WHERE id = $1 RETURNING price") + bind([1]) + execute(rows=0 if CONTROL else 1) + SYNC
+SEVERAL = parse("UPDATE a_lines SET product = 2 WHERE id > 1 RETURNING price") + bind([]) + execute(rows=1) + SYNC
 
 with pair(SCHEMA, s2="") as p:
     ours, theirs = (Client(dsn, timeout=120) for dsn in p.dsns)
-    for _ in range(3):
-        if "ERROR 40001" not in (got := ours.ask(UPDATE)):
-            break
-    p.judge("the update, tried three times", theirs.ask(UPDATE), got)
+    p.judge("the update", theirs.ask(UPDATE), ours.ask(UPDATE))
+    p.both("INSERT INTO a_lines VALUES (2, 1, 10), (3, 1, 10)")
+    p.judge("an update of two rows is refused", True, "ERROR 0A000" in ours.ask(SEVERAL))
+    p.compare("TABLE a_lines ORDER BY id")
     p.finish()
