@@ -91,6 +91,10 @@ func (x *Executor) commitAcross(voters []*txn.Participant) error {
 			return x.commitOneByOne(voters)
 		case readOnly && !slices.ContainsFunc(voters, (*txn.Participant).CannotPrepare):
 			return tx.CommitReadOnly(voters)
+		case readOnly && !slices.ContainsFunc(tx.Log, func(l state.Logged) bool { return l.Mode && !l.BeforeQueries }):
+			if ordered := txn.LockersFirst(voters); ordered != nil {
+				return x.commitOneByOne(ordered)
+			}
 		}
 	}
 	return tx.CommitAcross(voters, x.Deferral.UpdatedTables(), x.Deferral.LeaveQueue)

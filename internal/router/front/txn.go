@@ -28,14 +28,31 @@ func (s *session) begin(r *state.Request) (string, error) {
 	fresh := tx.State == state.Implicit && len(tx.Participants()) == 0 && len(tx.Log) == 0
 	tx.State = state.Explicit
 	if !fresh {
-		_, err := s.setTransaction(r) // in a transaction, BEGIN still sets its modes
-		return tag, err
+		return tag, s.setModesOfBegin(r)
 	}
 	tx.Begin = r.SQL
 	if r.Isolation != "" {
 		tx.Isolation = r.Isolation
 	}
 	return tag, nil
+}
+
+// setModesOfBegin does what a BEGIN still does in a transaction. Each store has begun, or will have, and would warn of another.
+func (s *session) setModesOfBegin(r *state.Request) error {
+	tree, err := r.Tree()
+	modes := tree.GetTransactionStmt().GetOptions()
+	if err != nil || modes == nil {
+		return err
+	}
+	set := *r
+	set.Alone = false
+	set.SQL, err = analyze.Print(&pg.Node{Node: &pg.Node_VariableSetStmt{
+		VariableSetStmt: &pg.VariableSetStmt{Kind: pg.VariableSetKind_VAR_SET_MULTI, Name: "TRANSACTION", Args: modes},
+	}})
+	if err == nil {
+		_, err = s.setTransaction(&set)
+	}
+	return err
 }
 
 func (s *session) setTransaction(r *state.Request) (string, error) {
@@ -64,7 +81,7 @@ func (s *session) setTransaction(r *state.Request) (string, error) {
 	if strings.HasPrefix(strings.ToLower(r.Shape), "reset") {
 		tag = "RESET"
 	}
-	return tag, s.RunEverywhere(state.Logged{Query: r.Plain(), Mode: true})
+	return tag, s.RunEverywhere(state.Logged{Query: r.Plain(), Mode: true, BeforeQueries: !tx.Queried})
 }
 
 func (s *session) setConstraints(r *state.Request) (string, error) {

@@ -76,19 +76,20 @@ func (tx *Transaction) Modes(commits bool) *Modes {
 
 // Logged is an entry of a transaction's log.
 type Logged struct {
-	Query        wire.Query
-	Savepoint    string        // if it makes one
-	Number       int           // of that savepoint
-	Env          *Env          // the session's, at that savepoint
-	Subscription *Subscription // in place of a query
-	Notification string        // likewise, a NOTIFY that the router holds
-	Notified     bool          // likewise: those have been sent
-	Locals       []string      // the settings that it gives values until the transaction ends, if it does no more
-	Value        *string       // of the one, if the router has answered it
-	Resets       bool          // it is part of a RESET
-	Mode         bool          // it is a SET TRANSACTION, which AND CHAIN carries over
-	told         bool          // by TellBuiltIns
-	Origin       *Setter       // if it may change settings for longer than the transaction
+	Query         wire.Query
+	Savepoint     string        // if it makes one
+	Number        int           // of that savepoint
+	Env           *Env          // the session's, at that savepoint
+	Subscription  *Subscription // in place of a query
+	Notification  string        // likewise, a NOTIFY that the router holds
+	Notified      bool          // likewise: those have been sent
+	Locals        []string      // the settings that it gives values until the transaction ends, if it does no more
+	Value         *string       // of the one, if the router has answered it
+	Resets        bool          // it is part of a RESET
+	Mode          bool          // it is a SET TRANSACTION, which AND CHAIN carries over
+	BeforeQueries bool          // and it has come before the first query
+	told          bool          // by TellBuiltIns
+	Origin        *Setter       // if it may change settings for longer than the transaction
 }
 
 // Setter is where a logged change of a setting was made.

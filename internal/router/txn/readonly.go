@@ -33,3 +33,14 @@ func (tx *Tx) CommitReadOnly(voters []*Participant) error {
 		return tx.cluster.committer.DecideAlone(ctx, decider, id)
 	})
 }
+
+// LockersFirst orders the voters of a transaction that has been READ ONLY throughout, or returns nil unless all but one only hold locks.
+// That one has notified or filled temporary tables, for which it is enough that those locks have lasted until their own commits.
+func LockersFirst(voters []*Participant) []*Participant {
+	onlyLocks := func(p *Participant) bool { return !p.Writer && !p.CannotPrepare() }
+	others := slices.DeleteFunc(slices.Clone(voters), onlyLocks)
+	if len(others) != 1 {
+		return nil
+	}
+	return append(slices.DeleteFunc(slices.Clone(voters), func(p *Participant) bool { return !onlyLocks(p) }), others[0])
+}
