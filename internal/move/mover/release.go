@@ -46,8 +46,9 @@ func (c *Client) admitRelease(ctx context.Context, first, leaving *store.Grant) 
 	err := first.Pool.QueryRow(ctx, `SELECT array_agg(id), array_agg(name), EXISTS (SELECT FROM cleave.leftovers JOIN cleave.groups ON id = group_id) FROM cleave.groups`).
 		Scan(&ids, &names, &untidy)
 	if err == nil {
-		err = leaving.Pool.QueryRow(ctx, `SELECT EXISTS (SELECT FROM pg_prepared_xacts WHERE gid ^@ 'cleave:') OR EXISTS (
-			SELECT FROM pg_stat_activity JOIN pg_locks USING (pid) WHERE locktype = 'advisory' AND classid = $1 AND (state <> 'idle' OR state_change > now() - $2::interval))`,
+		err = leaving.Pool.QueryRow(ctx, `SELECT EXISTS (SELECT FROM pg_prepared_xacts WHERE gid ^@ 'cleave:' AND database = current_database()) OR EXISTS (
+			SELECT FROM pg_stat_activity JOIN pg_locks USING (pid) WHERE datname = current_database() AND locktype = 'advisory' AND classid = $1
+				AND (state <> 'idle' OR state_change > now() - $2::interval))`,
 			xact.OriginLockClass, unusedFor).Scan(&used)
 	}
 	here := slices.DeleteFunc(slices.Clone(leaving.State.Authority), func(a store.Authority) bool {

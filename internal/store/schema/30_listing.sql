@@ -6,6 +6,7 @@ CREATE FUNCTION cleave.listing(OUT earlier bigint, OUT names text, OUT later big
     SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
 BEGIN
     earlier := pg_sequence_last_value('cleave.finishes');
-    SELECT string_agg(gid, E'\n') INTO names FROM pg_prepared_xact() WHERE strpos(gid, E'\n') = 0;
+    SELECT string_agg(gid, E'\n') INTO names FROM pg_prepared_xact() WHERE strpos(gid, E'\n') = 0
+        AND (pg_identify_object_as_address('pg_database'::regclass, dbid, 0)).object_names[1] = current_database(); -- a join would lock that catalog
     later := pg_sequence_last_value('cleave.finishes');
 END $$;

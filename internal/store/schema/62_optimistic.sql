@@ -3,7 +3,8 @@ CREATE FUNCTION cleave.list_prepared() RETURNS text LANGUAGE plpgsql VOLATILE SE
 DECLARE
     names text;
 BEGIN
-    SELECT string_agg(gid, E'\n') INTO names FROM pg_prepared_xact();
+    SELECT string_agg(gid, E'\n') INTO names FROM pg_prepared_xact()
+    WHERE (pg_identify_object_as_address('pg_database'::regclass, dbid, 0)).object_names[1] = current_database(); -- as in cleave.listing
     RETURN (SELECT concat_ws(E'\n', pg_current_snapshot(), names));
 END $$;
 

@@ -1,11 +1,6 @@
 #!/usr/bin/python3
-# Expected to fail.
-"""Two databases of one server are each split by a cluster of their own. While a cross-store commit of one is under way, a plain read of the other
-gets 40001: "decided by a store that is not in the cluster file". Under load that happens all the time, and needs no fault.
-Here a deferred key holds one commit open. CONTROL=1 lets it end before the read.
-
-Breaks T1 and E10. Cause: cleave.listing and cleave.list_prepared return the prepared transactions of every database, where xact.Prepared keeps to its own.
-"""
+"""Two databases of one server are each split by a cluster of their own. A read of one is served while a cross-store commit of the other is under way.
+A deferred key holds that commit open. CONTROL=1 lets it end before the read."""
 import pathlib
 import sys
 from concurrent.futures import ThreadPoolExecutor
