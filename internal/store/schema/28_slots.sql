@@ -7,7 +7,8 @@ CREATE TABLE cleave.slots (
     confirmed pg_lsn NOT NULL,
     timeline  text   NOT NULL,
     routed    boolean, -- its last reader came through a router, and so has seen nothing that a failover can undo; null if it has had none
-    since     pg_lsn   -- where it was first seen
+    since     pg_lsn,  -- where it was first seen
+    two_phase pg_lsn   -- where a copy must get that flag, if the slot has it
 );
 
 -- The backends that routers have passed clients through to. A client could undo any mark on its own session.
@@ -41,6 +42,23 @@ END $$;
 
 CREATE FUNCTION cleave.timeline() RETURNS text LANGUAGE sql RETURN left(pg_walfile_name(pg_current_wal_lsn()), 8);
 
+-- A reader with two_phase gets a PREPARE that is older than the flag only with its commit. So a copy must get the flag where the slot did, or
+-- anywhere later that no open transaction precedes. Before version 18 only the slot's file has that position, with the flag after it.
+CREATE FUNCTION cleave.two_phase_from(slot name, restart pg_lsn) RETURNS pg_lsn LANGUAGE sql SET search_path = pg_catalog, pg_temp AS $$
+    SELECT greatest(restart, '0/0'::pg_lsn + sum(get_byte(state, i) * 256::numeric ^ i))
+    FROM pg_read_binary_file(format('pg_replslot/%s/state', slot), 120, 9, true) state, generate_series(0, 7) i WHERE get_byte(state, 8) = 1
+$$;
+
+-- Brings a copy of the keeper to where a slot was. A copy has no two_phase, and gets it from the first reader that asks pgoutput for that.
+CREATE FUNCTION cleave.place_slot(slot name, confirmed pg_lsn, flagged pg_lsn) RETURNS void LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
+BEGIN
+    IF (SELECT confirmed_flush_lsn <= flagged AND NOT two_phase FROM pg_replication_slots WHERE slot_name = slot) THEN
+        PERFORM pg_replication_slot_advance(slot, flagged);
+        PERFORM pg_logical_slot_peek_binary_changes(slot, '0/1', NULL, 'proto_version', '3', 'two_phase', 'on', 'publication_names', 'cleave');
+    END IF;
+    PERFORM pg_replication_slot_advance(slot, confirmed) FROM pg_replication_slots WHERE slot_name = slot AND confirmed_flush_lsn < confirmed;
+END $$;
+
 -- Makes the slots of an earlier primary again, and then notes the present ones. The transaction must not have written.
 CREATE FUNCTION cleave.keep_slots() RETURNS void LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
 DECLARE
@@ -55,24 +73,25 @@ BEGIN
     PERFORM pg_copy_logical_replication_slot(slot_name, 'cleave_keeper', false, 'pgoutput') FROM (SELECT slot_name FROM pg_replication_slots
         WHERE database = current_database() AND wal_status <> 'lost' AND confirmed_flush_lsn IS NOT NULL ORDER BY confirmed_flush_lsn LIMIT 1) furthest_behind
     WHERE (SELECT every(slot_name <> 'cleave_keeper') AND count(*) < current_setting('max_replication_slots')::int FROM pg_replication_slots);
-    FOR lost IN SELECT s.*, own.confirmed_flush_lsn AS own, own.active, keeper.confirmed_flush_lsn <= confirmed AS reachable FROM cleave.slots s
+    FOR lost IN SELECT s.*, own.confirmed_flush_lsn AS own, own.active, keeper.confirmed_flush_lsn <= least(confirmed, s.two_phase) AS reachable FROM cleave.slots s
         LEFT JOIN pg_replication_slots own ON own.slot_name = name
         LEFT JOIN pg_replication_slots keeper ON keeper.slot_name = 'cleave_keeper' AND keeper.wal_status <> 'lost'
         WHERE timeline <> present AND name <> 'cleave_keeper' AND own.wal_status IS DISTINCT FROM 'lost'
     LOOP
         BEGIN
             room := current_setting('max_replication_slots')::int - count(*) FROM pg_replication_slots;
-            IF lost.own < lost.confirmed AND NOT lost.active THEN
-                PERFORM pg_replication_slot_advance(lost.name, lost.confirmed);
+            IF lost.own IS NOT NULL AND NOT lost.active THEN
+                PERFORM cleave.place_slot(lost.name, lost.confirmed, lost.two_phase);
             ELSIF (lost.own IS NULL AND lost.reachable AND lost.routed IS NOT false AND room > 0) IS NOT TRUE THEN
                 NULL;
             ELSIF room = 1 THEN
                 PERFORM pg_copy_logical_replication_slot('cleave_keeper', lost.name, false, lost.plugin);
-                PERFORM pg_replication_slot_advance(lost.name, lost.confirmed);
+                PERFORM cleave.place_slot(lost.name, lost.confirmed, lost.two_phase);
             ELSE -- no direct reader may find it before it is in place
                 PERFORM pg_copy_logical_replication_slot('cleave_keeper', 'cleave_keeper_copy', true, lost.plugin);
-                PERFORM pg_replication_slot_advance('cleave_keeper_copy', lost.confirmed);
+                PERFORM pg_replication_slot_advance('cleave_keeper_copy', least(lost.confirmed, lost.two_phase));
                 PERFORM pg_copy_logical_replication_slot('cleave_keeper_copy', lost.name, false);
+                PERFORM cleave.place_slot(lost.name, lost.confirmed, lost.two_phase) WHERE lost.two_phase IS NOT NULL;
             END IF;
         EXCEPTION WHEN undefined_file THEN
             RAISE WARNING 'slot % is lost: %', lost.name, SQLERRM;
@@ -83,16 +102,17 @@ BEGIN
     WITH listed AS MATERIALIZED (
         SELECT r.*, CASE WHEN application_name ^@ 'cleave feed' THEN true -- as a router of format 10 marks one, which may stay through an upgrade
             WHEN pid IS NOT NULL THEN (pid, backend_start) IN (TABLE cleave.routed_readers) END AS marked,
+            CASE WHEN two_phase THEN cleave.two_phase_from(slot_name, restart_lsn) END AS flagged,
             stats_reset IS NULL AND EXISTS (SELECT FROM cleave.feed_turns t WHERE t.timeline = present AND readers ? slot_name) AS replaced -- see cleave.end_feeds
         FROM pg_replication_slots r LEFT JOIN pg_stat_replication_slots USING (slot_name) LEFT JOIN pg_stat_replication ON pid = active_pid
-        WHERE database = current_database() AND NOT temporary AND NOT two_phase AND wal_status <> 'lost' AND slot_name <> 'cleave_keeper'
+        WHERE database = current_database() AND NOT temporary AND (plugin = 'pgoutput' OR NOT two_phase) AND wal_status <> 'lost' AND slot_name <> 'cleave_keeper'
     ), noted AS (
         INSERT INTO cleave.slots AS old
-        SELECT slot_name, plugin, confirmed_flush_lsn, present, marked OR slot_name ^@ 'cleave_feed_', confirmed_flush_lsn
+        SELECT slot_name, plugin, confirmed_flush_lsn, present, marked OR slot_name ^@ 'cleave_feed_', confirmed_flush_lsn, flagged
         FROM listed WHERE confirmed_flush_lsn IS NOT NULL
         UNION ALL
-        SELECT 'cleave_keeper', 'pgoutput', least(horizon, min(coalesce(confirmed_flush_lsn, restart_lsn))), present, NULL, NULL FROM listed
-        ON CONFLICT (name) DO UPDATE SET (plugin, confirmed, timeline, routed) = (excluded.plugin, excluded.confirmed, present,
+        SELECT 'cleave_keeper', 'pgoutput', least(horizon, min(coalesce(confirmed_flush_lsn, restart_lsn)), min(flagged)), present, NULL, NULL, NULL FROM listed
+        ON CONFLICT (name) DO UPDATE SET (plugin, confirmed, two_phase, timeline, routed) = (excluded.plugin, excluded.confirmed, excluded.two_phase, present,
             coalesce(excluded.routed, old.routed, nullif(guarded OR excluded.confirmed = old.confirmed, true))),
             since = CASE WHEN (SELECT replaced OR old.timeline <> present AND restart_lsn > old.confirmed FROM listed WHERE slot_name = old.name)
                 THEN excluded.since ELSE old.since END -- it only has the name of the one that was noted
@@ -113,7 +133,7 @@ END $$;
 CREATE FUNCTION cleave.vouch_for_slots(words text[]) RETURNS void LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
 DECLARE
     unknown name[] := ARRAY(SELECT slot_name FROM pg_replication_slots WHERE slot_name = ANY (words) AND database = current_database()
-        AND NOT (active OR temporary OR two_phase) AND wal_status <> 'lost' AND slot_name <> 'cleave_keeper' EXCEPT SELECT name FROM cleave.slots WHERE routed);
+        AND NOT (active OR temporary OR two_phase AND plugin <> 'pgoutput') AND wal_status <> 'lost' AND slot_name <> 'cleave_keeper' EXCEPT SELECT name FROM cleave.slots WHERE routed);
 BEGIN
     IF unknown <> '{}' AND cleave.holds_slot_reads() THEN
         PERFORM cleave.keep_slots();
@@ -128,4 +148,4 @@ BEGIN
     RETURN pg_replication_origin_session_is_setup();
 END $$;
 
-REVOKE ALL ON FUNCTION cleave.note_routed_reader, cleave.is_named_as_standby, cleave.timeline, cleave.keep_slots, cleave.vouch_for_slots FROM PUBLIC;
+REVOKE ALL ON FUNCTION cleave.note_routed_reader, cleave.is_named_as_standby, cleave.timeline, cleave.two_phase_from, cleave.place_slot, cleave.keep_slots, cleave.vouch_for_slots FROM PUBLIC;

@@ -1,5 +1,4 @@
 #!/usr/bin/python3
-# Expected to fail.
 """A slot with two_phase outlasts its primary, or is refused. CONTROL=1 makes it without."""
 from feedkit import logical, until
 from rig import CONTROL, answer, connect, verdict

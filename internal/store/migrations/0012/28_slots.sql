@@ -1,0 +1,1 @@
+ALTER TABLE cleave.slots ADD two_phase pg_lsn;
