@@ -114,15 +114,6 @@ func (r *Recorder) Statement(tx *Transaction, application string, s analyze.Stat
 	return first
 }
 
-// Definition counts DDL that has made a temporary relation, if it names a permanent one.
-func (r *Recorder) Definition(application string, s analyze.Statement) {
-	if s.Temp && len(s.Writes) > 0 {
-		r.count(key{application: application, plan: s.Plan}, func() Pattern {
-			return Pattern{Shape: shapeOf(s.Plan), Specimen: specimenOf(s), Path: s.Path, Defines: true}
-		})
-	}
-}
-
 // Hindered counts a statement again, if its session or its transaction could have had no stored code run across stores.
 func (r *Recorder) Hindered(application string, s analyze.Statement, why string) {
 	r.count(key{application: application, plan: s.Plan, hindrance: why}, func() Pattern {

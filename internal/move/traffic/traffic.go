@@ -36,7 +36,7 @@ type Pattern struct {
 	Temporary    bool `json:"temporary,omitempty"`  // the transaction uses temporary objects
 	Permanent    bool `json:"permanent,omitempty"`  // the statement names tables that the catalog lacked, and no temporary one
 	AsksID       bool `json:"asks_id,omitempty"`    // the transaction takes its id, or some such number, from the first store
-	Defines      bool `json:"defines,omitempty"`    // the statement defines a temporary relation by permanent ones
+	Defines      bool `json:"defines,omitempty"`    // the statement defines a temporary relation by permanent ones, which are its Reads
 	Dropped      bool `json:"dropped,omitempty"`    // stands for all that a full router could not record
 
 	Hot *Hot `json:"hot,omitempty"` // with Shape, and with the Writes of its transaction

@@ -165,7 +165,6 @@ func (d *Runner) runInFirst(r *state.Request) (string, error) {
 	if err = d.Tx.Confirm(run, err); err != nil {
 		return "", err
 	}
-	d.Traffic.Definition(d.Application(), r.Statement)
 	return tag, d.NoteTemporary(r)
 }
 

@@ -8,6 +8,7 @@ import (
 	"strings"
 
 	"cleave/internal/commit/xact"
+	"cleave/internal/move/traffic"
 	"cleave/internal/pg/unsupported"
 	"cleave/internal/pg/wire"
 	"cleave/internal/router/txn"
@@ -24,6 +25,7 @@ type pinState struct {
 	seed      seed
 	opened    opening // these two are of its transaction's connections
 	types     ownTypes
+	uses      traffic.TemporaryUses
 	locked    bool // the connection to the first store may hold an advisory lock
 	forGood   bool // it holds something that the router cannot see the end of
 	origin    bool // that may be a replication origin
@@ -120,7 +122,7 @@ func (s *Session) NoteTemporary(r *Request) error {
 	if r.RanAt == nil || s.Pinned[r.RanAt.Store] == nil || !r.Opaque && (r.RanAt.Store.Index != 0 || !r.Temp && r.Kind != analyze.DDL) {
 		return nil
 	}
-	results, err := s.Tx.Exec(r.RanAt, holdingsQuery)
+	results, err := s.Tx.Exec(r.RanAt, holdingsQuery, traffic.TemporaryUsesQuery)
 	if err != nil {
 		return err
 	}
@@ -128,6 +130,7 @@ func (s *Session) NoteTemporary(r *Request) error {
 	err = json.Unmarshal(results[0].Rows[0][0], &names)
 	at := r.RanAt.Store
 	if s.pins.changed = true; at.Index == 0 {
+		s.pins.uses = s.Traffic.Definitions(s.Application(), r.Statement, s.pins.uses, results[1], s.Tx.View.Catalog, s.Tx.View.Analyzer)
 		s.pins.temporary = slices.Compact(slices.Sorted(slices.Values(append(names, s.pins.temporary...))))
 	} else {
 		s.pins.noteElsewhere(at, slices.Compact(slices.Sorted(slices.Values(append(names, s.pins.elsewhere[at]...)))))

@@ -29,3 +29,18 @@ BEGIN
     WHERE c.relkind IN ('r', 'm', 'S') AND c.relpersistence <> 't' AND c.relnamespace <> 'cleave'::regnamespace
         AND (modes <@ '{AccessShareLock,RowShareLock,RowExclusiveLock}') IS NOT FALSE;
 END $$;
+
+-- The permanent relations and functions that the session's temporary relations depend on, by themselves or by a query, default, trigger or constraint.
+CREATE FUNCTION cleave.temporary_uses(OUT dependent oid, OUT used oid, OUT function name) RETURNS SETOF record
+LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp SET jit = off AS $$
+BEGIN
+    IF pg_my_temp_schema() = 0 THEN
+        RETURN;
+    END IF;
+    RETURN QUERY SELECT d.objid, d.refobjid, (SELECT proname FROM pg_proc WHERE (tableoid, oid) = (d.refclassid, d.refobjid))
+    FROM pg_depend own,
+        LATERAL (SELECT own.classid, own.objid UNION SELECT classid, objid FROM pg_depend WHERE (refclassid, refobjid) = (own.classid, own.objid)) part,
+        LATERAL (SELECT * FROM pg_depend WHERE (classid, objid) = (part.classid, part.objid) OFFSET 0) d
+    WHERE (own.refclassid, own.refobjid, own.classid) = ('pg_namespace'::regclass, pg_my_temp_schema(), 'pg_class'::regclass)
+        AND d.refclassid IN ('pg_class'::regclass, 'pg_proc'::regclass) AND d.refobjid <> own.objid;
+END $$;

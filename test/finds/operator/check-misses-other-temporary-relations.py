@@ -1,5 +1,4 @@
 #!/usr/bin/python3
-# Expected to fail.
 """Each of these temporary relations is in steady use before a move. check and flip pass, and each then fails with 0A000. Breaks T2. Other inputs of what 0b64584c fixed.
 Cause: definedBy in internal/move/check/temporary.go knows only a view and LIKE, and Recorder.Definition in internal/move/traffic/recorder.go needs a named table."""
 import pathlib
