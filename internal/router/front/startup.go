@@ -105,6 +105,7 @@ func (s *session) logIn(leave *func()) error {
 	}
 	s.Options = slices.Collect(maps.Keys(s.Startup))
 	s.Out.Encode(&pgproto3.AuthenticationOk{})
+	s.Keeper.NoteRole(user, role.id)
 	ids, _ := s.Keeper.KnownRoles(user)
 	s.Login.ID = ids[user]
 	if err := s.Keeper.AdoptSettings(maps.Clone(s.Startup)); err != nil {

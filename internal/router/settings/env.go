@@ -115,6 +115,9 @@ func makeEnv(conn *pool.Conn, results []wire.Result, options state.Choices) (*st
 // takeEnv takes the results of envQueries or envQuery.
 func (k *Keeper) takeEnv(p *txn.Participant, shown []wire.Result) error {
 	e, err := makeEnv(p.Conn(), shown, k.Env.Choices)
+	if err == nil && e.Role != k.Env.Role {
+		err = k.confirmRole(e.Role)
+	}
 	if err == nil {
 		k.SetEnv(e)
 	}

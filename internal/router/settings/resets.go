@@ -188,5 +188,5 @@ func (k *Keeper) RefuseWeakReset(r *state.Request) error {
 
 // isOwnSetting says whether a name among a session's settings is only the router's note.
 func isOwnSetting(name string) bool {
-	return strings.HasPrefix(name, roleID) || strings.HasPrefix(name, pool.StartsWith)
+	return strings.HasPrefix(name, pool.RoleID) || strings.HasPrefix(name, pool.StartsWith)
 }

@@ -18,20 +18,21 @@ import (
 // RolesTimeout bounds a query about roles in the first store.
 const RolesTimeout = 2 * time.Second
 
-const roleID = "cleave.id_of_"
-
 // roleList is the first store's roles.
 type roleList struct {
 	mu     sync.Mutex
-	schema uint64 // the stamp that it is true of
+	schema uint64 // the rolesStamp that it is true of
 	ids    map[string]uint32
 	names  map[uint32]string
 }
 
+// rolesStamp grows whenever a name may have changed hands.
+func (k *Keeper) rolesStamp() uint64 { return k.Tx.SchemaStamp() + k.Pools.Renames.Load() }
+
 // KnownRoles returns the roles as of the session's schema, or afresh if one of wanted is not among those. It returns
 // nothing while the first store is down, when no role can change either.
 func (k *Keeper) KnownRoles(wanted ...string) (ids map[string]uint32, names map[uint32]string) {
-	l, schema := &k.roles, k.Tx.SchemaStamp()
+	l, schema := &k.roles, k.rolesStamp()
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	current := l.ids != nil && l.schema >= schema
@@ -57,20 +58,20 @@ func (k *Keeper) KnownRoles(wanted ...string) (ids map[string]uint32, names map[
 // identifyRoles puts the OIDs of the roles that values name among them.
 func (k *Keeper) identifyRoles(values map[string]string) {
 	for _, setting := range RoleSettings {
-		delete(values, roleID+setting)
+		delete(values, pool.RoleID+setting)
 		if name, ok := values[setting]; ok && name != "none" {
 			ids, _ := k.KnownRoles(name)
-			values[roleID+setting] = strconv.FormatUint(uint64(ids[name]), 10)
+			values[pool.RoleID+setting] = strconv.FormatUint(uint64(ids[name]), 10)
 		}
 	}
 }
 
 // FollowRoles comes before a transaction. It ends a session whose role is gone, which could do nothing more.
 func (k *Keeper) FollowRoles() error {
-	if k.rolesAsOf == k.Tx.SchemaStamp() {
+	schema := k.rolesStamp()
+	if k.rolesAsOf == schema {
 		return nil
 	}
-	schema := k.Tx.SchemaStamp()
 	_, names := k.KnownRoles()
 	if names == nil {
 		return nil
@@ -87,7 +88,7 @@ func (k *Keeper) FollowRoles() error {
 	}
 	renamed := follow(k.Login.ID, user)
 	for _, setting := range RoleSettings {
-		if id, err := strconv.ParseUint(values[roleID+setting], 10, 32); err == nil {
+		if id, err := strconv.ParseUint(values[pool.RoleID+setting], 10, 32); err == nil {
 			name := follow(uint32(id), values[setting])
 			if k.Startup[setting] == values[setting] {
 				k.Startup[setting] = name
@@ -109,5 +110,5 @@ func (k *Keeper) FollowRoles() error {
 	return k.Doomed
 }
 
-// RoleSettings are those that name a role. Each has its OID under roleID and its name.
+// RoleSettings are those that name a role. Each has its OID under pool.RoleID and its name.
 var RoleSettings = []string{"session_authorization", "role"}

@@ -36,7 +36,7 @@ type Keeper struct {
 
 	custom    customState
 	sources   map[string]state.Source // as of its last commit
-	rolesAsOf uint64                  // the schema's stamp when it last looked its roles up
+	rolesAsOf uint64                  // rolesStamp when it last looked its roles up
 
 	changed state.ByStore[changes] // by its transaction
 }
@@ -50,6 +50,7 @@ type Shared struct {
 	readsAnySetting atomic.Bool // a client has read a setting by a computed name
 	prefixes        sync.Map    // of custom settings -> whether no module defines it
 	roles           roleList
+	followed        sync.Map // a roleIn -> the version of the first store's role that it was last seen to be
 }
 
 // NewShared also keeps the router's pools from lending a connection that has another session's setting.
@@ -176,6 +177,9 @@ func (k *Keeper) Set(r *state.Request, inside func(*txn.Participant, *state.Requ
 		options = readOptions(shown[0])
 	}
 	e, err := makeEnv(p.Conn(), results[len(queries):], options)
+	if err == nil && !resets && slices.Contains(RoleSettings, r.Name) {
+		err = k.confirmRole(e.Role)
+	}
 	if err != nil {
 		return "", err
 	}
@@ -458,6 +462,11 @@ func (k *Keeper) AdoptSettings(values map[string]string) error {
 			if _, kept := values[name]; !kept && !strings.HasPrefix(name, pool.StartsWith) {
 				values[name] = pool.Defined
 			}
+		}
+	}
+	for _, setting := range RoleSettings {
+		if name, ok := values[setting]; ok && !k.admitted {
+			k.lookUpRole(name)
 		}
 	}
 	k.identifyRoles(values)

@@ -28,6 +28,9 @@ type Settings struct {
 // StartsWith goes before a setting's name, for the value that a connection is started with, and that RESET goes back to.
 const StartsWith = "cleave.start."
 
+// RoleID goes before the name of a setting that names a role, for that role's OID in the first store. That is 0 if it is not known.
+const RoleID = "cleave.id_of_"
+
 // NewSettings takes values by their names in lower case.
 func NewSettings(values map[string]string) *Settings {
 	s := &Settings{values: values}
@@ -158,6 +161,8 @@ func (c *Conn) Use(s *Settings) error {
 	} else if s.accepted && !c.restores && sqlstate.Of(err) == sqlstate.InsufficientPrivilege {
 		c.restores = true
 		return c.Use(s)
+	} else if sqlstate.Of(err) == sqlstate.Retry { // from cleave.require_role
+		c.renames.Add(1)
 	}
 	return err
 }
@@ -177,6 +182,11 @@ func (c *Conn) QueueReset(s *Settings) (settled func()) {
 	if restores {
 		all, _ := json.Marshal(s.values) // which are strings
 		c.QueueSilent(new(wire.Text(`SELECT cleave.restore_settings($1, $2)`, c.token(), string(all))))
+	}
+	for _, name := range s.custom {
+		if setting, ok := strings.CutPrefix(name, RoleID); ok && s.values[name] != "0" && s.values[name] != Defined {
+			c.QueueSilent(new(wire.Text(`SELECT cleave.require_role($1, $2)`, s.values[setting], s.values[name])))
+		}
 	}
 	for _, q := range Assignments(s.values, false) {
 		if unlessSet := UnlessSet(q); string(q.Params[0]) == "temp_buffers" { // once they are in use, only RESET can give another value

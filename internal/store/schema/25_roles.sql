@@ -60,6 +60,19 @@ BEGIN
         WHERE oid >= 16384 AND ((SELECT first FROM cleave.meta) OR in_first IS NOT NULL AND rolname <> current_user));
 END $$;
 
+-- Comes before a connection takes a session's role by name. The id is that role's OID in the first store.
+CREATE FUNCTION cleave.require_role(named name, id oid) RETURNS void LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
+DECLARE
+    here oid := to_regrole(quote_ident(named));
+BEGIN
+    IF (SELECT first FROM cleave.meta) AND here IS DISTINCT FROM id
+        OR EXISTS (SELECT FROM cleave.shared_roles WHERE (in_first = id) <> (role IS NOT DISTINCT FROM here))
+    THEN
+        RAISE serialization_failure USING MESSAGE = format('role "%s" has been renamed or dropped on a direct connection', named),
+            HINT = 'Nothing was applied. Every store follows within seconds; run the transaction again then.';
+    END IF;
+END $$;
+
 -- Takes the OIDs of the first store's roles by name, and notes their namesakes here. It returns the statements for the shared roles that
 -- have been renamed or dropped there. Each first gives its name up, as another may have taken it. One whose new name is a team's own
 -- role's must wait for that.

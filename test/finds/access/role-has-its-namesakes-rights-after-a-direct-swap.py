@@ -1,5 +1,4 @@
 #!/usr/bin/python3
-# Expected to fail, by a race.
 """Two roles swap names on a direct connection to the first store. Until another store follows, within 5 s, SET ROLE takes the other role's rights there.
 No event trigger tells a router of a change to roles. CONTROL=1 swaps them through a router."""
 import pathlib
