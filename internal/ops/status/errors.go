@@ -26,7 +26,7 @@ const (
 // ClientError is a kind of error that cleave has lately caused, over all routers.
 type ClientError struct {
 	failures.Failure
-	SinceFlipOf []string `json:"since_flip_of,omitempty"` // the flipped groups that it uses, if it was not seen before their flips
+	SinceFlipOf []string `json:"since_flip_of,omitempty"` // the flipped groups that it uses, if it was not seen just before their flips
 }
 
 func (src Source) failures(ctx context.Context) (reports []failures.Report) {
@@ -55,7 +55,7 @@ func (s *Status) addErrors(reports []failures.Report) {
 	}
 	for i, e := range s.Errors {
 		for _, g := range s.Groups {
-			if g.Phase == flippedPhase && e.Epochs[g.Name] == g.Epoch {
+			if g.Phase == flippedPhase && e.BeganIn(g.Name, g.Epoch) {
 				s.Errors[i].SinceFlipOf = append(s.Errors[i].SinceFlipOf, g.Name)
 			}
 		}
@@ -79,10 +79,10 @@ func (s *Status) judgeErrors() (problems, warnings []string) {
 	for _, e := range s.Errors {
 		switch retry := e.SQLState == sqlstate.Retry; {
 		case e.PerSecond > 0 && (!retry || manyRetries):
-			problems = append(problems, e.describe(fmt.Sprintf("clients get SQLSTATE %s, %s a second", e.SQLState, rate(e.PerSecond))))
+			problems = append(problems, s.describe(e, fmt.Sprintf("clients get SQLSTATE %s, %s a second", e.SQLState, rate(e.PerSecond))))
 		case !retry && (e.AgoSeconds <= faultShownSeconds || strings.HasPrefix(e.SQLState, "0A") || strings.HasPrefix(e.SQLState, "54")):
 			ago := time.Duration(e.AgoSeconds) * time.Second
-			warnings = append(warnings, e.describe(fmt.Sprintf("a client last got SQLSTATE %s %v ago, %d in all", e.SQLState, ago, e.Count)))
+			warnings = append(warnings, s.describe(e, fmt.Sprintf("a client last got SQLSTATE %s %v ago, %d in all", e.SQLState, ago, e.Count)))
 		default:
 			continue
 		}
@@ -95,8 +95,13 @@ func (s *Status) judgeErrors() (problems, warnings []string) {
 	return nil, append(warnings, s.wayBack(reversible)...)
 }
 
-func (e ClientError) describe(lead string) string {
+func (s *Status) describe(e ClientError, lead string) string {
 	text := fmt.Sprintf("%s, caused by cleave: %s", lead, e.Message)
+	if down := slices.IndexFunc(e.Outage, s.isDown); down >= 0 {
+		text = fmt.Sprintf("%s, because store %s has no primary", lead, e.Outage[down])
+	} else if e.Outage != nil {
+		text = fmt.Sprintf("%s, because of a failover or restart of store %s", lead, strings.Join(e.Outage, " or "))
+	}
 	if e.Statement != "" {
 		text += fmt.Sprintf("\n%s sends: %s", e.Application, e.Statement)
 	}

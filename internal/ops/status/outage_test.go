@@ -54,6 +54,7 @@ func TestOutagesAreNamedAndNoFlipIsBlamed(t *testing.T) {
 	s := await(func(s status.Status) bool { return s.Groups[0].Phase == "flipped" && len(s.Errors) >= len(next)-1 })
 	for _, e := range s.Errors {
 		require.Empty(t, e.SinceFlipOf, "%+v", e)
+		require.Contains(t, e.Outage, "orders", "%+v", e)
 	}
 
 	t.Log("most control members are down")
@@ -69,7 +70,9 @@ func TestOutagesAreNamedAndNoFlipIsBlamed(t *testing.T) {
 	t.Log("the store with the copy is down")
 	c.Kill("shared-1")
 	c.Kill("shared-2")
-	await(func(s status.Status) bool {
+	s = await(func(s status.Status) bool {
 		return strings.HasPrefix(s.Groups[0].Detail, "its copy waits for store shared")
 	})
+	require.Contains(t, s.Groups[0].Detail, "writes fail if a foreign key")
+	require.NotContains(t, strings.Join(s.Problems, "\n"), "traffic goes on")
 }

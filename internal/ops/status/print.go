@@ -31,9 +31,12 @@ func (s *Status) Print(out io.Writer) {
 	fmt.Fprintln(w, "\nPROCESS\tSTATE\tPID\tVERSION")
 	for _, p := range slices.Concat(s.Routers, s.Coordinators, s.Movers, s.Control) {
 		state := "ready"
-		if p.PID == 0 {
+		switch {
+		case p.Detail == silent:
+			state = Down + ", or slow"
+		case p.PID == 0:
 			state = Down
-		} else if !p.Ready {
+		case !p.Ready:
 			state = "not ready"
 		}
 		fmt.Fprintf(w, "%s\t%s\t%s\t%s\n", p.Name, state, unlessZero("%d", p.PID), cmp.Or(p.Version, "-"))

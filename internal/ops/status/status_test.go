@@ -40,7 +40,7 @@ func TestStatusShowsWhatIsLeftDuringAnOutage(t *testing.T) {
 	require.Equal(t, status.Down, s.Stores[1].Nodes[0].Role)
 	require.Empty(t, s.Stores[1].Primary)
 	require.Subset(t, s.Problems, []string{"orders-1: not running", "control-1: not running", "control-2: does not answer"})
-	require.Contains(t, c.Run("status"), "store orders has no primary")
+	require.Regexp(t, "(?s)control-2 +down, or slow.*store orders has no primary.*most control members are down, or slow", c.Run("status"))
 }
 
 func TestStatusDuringAMove(t *testing.T) {
@@ -97,4 +97,8 @@ func blamesTheFlipForRefusals(t *testing.T, c *clustertest.Cluster) {
 
 	c.Run("reverse", "sales")
 	require.NotContains(t, c.Run("status"), "cleave reverse")
+	c.Run("flip", "sales", "--force")
+	require.NotContains(t, c.Run("status"), "cleave reverse")
+	send(`SELECT run('TABLE orders')`, sqlstate.Unsupported)
+	require.Contains(t, c.Run("status"), "`cleave reverse sales`")
 }

@@ -32,9 +32,9 @@ cleave_hot_deferred_total{table="public.stock"} %d
 }
 
 func TestErrorsAreJudgedOverAllRouters(t *testing.T) {
-	report := func(code string, perSecond float64, epoch int64) failures.Report {
+	report := func(code string, perSecond float64, epoch int64, outage ...string) failures.Report {
 		return failures.Report{CommitsPerSecond: 500, Failures: []failures.Failure{{
-			Kind: failures.Kind{SQLState: code, Statement: "TABLE t"}, Message: "no", Application: "web",
+			Kind: failures.Kind{SQLState: code, Statement: "TABLE t"}, Message: "no", Application: "web", Outage: outage,
 			PerSecond: perSecond, Count: 7, AgoSeconds: 40, Epochs: map[string]int64{"g": epoch},
 		}}}
 	}
@@ -51,6 +51,14 @@ func TestErrorsAreJudgedOverAllRouters(t *testing.T) {
 		"one router saw it before the flip": {
 			reports:  []failures.Report{report("0A000", 0.1, 2), report("0A000", 0, 1)},
 			problems: []string{"clients get SQLSTATE 0A000, 0.1 a second, caused by cleave: no\nweb sends: TABLE t"},
+		},
+		"one router saw it before the reversal": {
+			reports:  []failures.Report{report("0A000", 0.1, 2), report("0A000", 0, 0)},
+			problems: []string{"clients get SQLSTATE 0A000, 0.1 a second, caused by cleave: no\nweb sends: TABLE t", reverse},
+		},
+		"a failover explains it": {
+			reports:  []failures.Report{report("40001", 16, 1, "new")},
+			problems: []string{"clients get SQLSTATE 40001, 16 a second, because of a failover or restart of store new\nweb sends: TABLE t"},
 		},
 		"a fault has passed": {reports: []failures.Report{report("57P02", 0, 2)}},
 		"it has stopped": {

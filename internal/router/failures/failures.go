@@ -46,26 +46,38 @@ type Failure struct {
 	PerSecond   float64 `json:"per_second"`  // over the last ten seconds
 	Count       int64   `json:"count"`
 	AgoSeconds  float64 `json:"ago_seconds"`
-	// Epochs has, for each group that the failed transactions used, its epoch when they first failed so.
-	Epochs map[string]int64 `json:"epochs,omitempty"`
+	// Outage names the stores that were down, or had failed over, if that explains the latest.
+	Outage []string `json:"outage,omitempty"`
+	// Epochs has, for each group that the failed transactions used, its latest epoch in which they failed so. Earlier has the one before.
+	Epochs  map[string]int64 `json:"epochs,omitempty"`
+	Earlier map[string]int64 `json:"earlier_epochs,omitempty"`
 }
 
 // Merge adds another router's count of the same kind.
 func (f *Failure) Merge(other Failure) {
 	f.PerSecond, f.Count = f.PerSecond+other.PerSecond, f.Count+other.Count
 	if other.AgoSeconds < f.AgoSeconds {
-		f.AgoSeconds, f.Message, f.Application = other.AgoSeconds, other.Message, other.Application
+		f.AgoSeconds, f.Message, f.Application, f.Outage = other.AgoSeconds, other.Message, other.Application, other.Outage
 	}
-	f.keepEarliest(other.Epochs)
+	f.noteEpochs(other.Epochs)
+	f.noteEpochs(other.Earlier)
 }
 
-func (f *Failure) keepEarliest(epochs map[string]int64) {
+// BeganIn says whether the failure has been seen in a group's epoch, and not in the one before.
+func (f *Failure) BeganIn(group string, epoch int64) bool {
+	return f.Epochs[group] == epoch && f.Earlier[group] < epoch-1
+}
+
+func (f *Failure) noteEpochs(epochs map[string]int64) {
 	if f.Epochs == nil {
 		f.Epochs = map[string]int64{}
 	}
+	if f.Earlier == nil {
+		f.Earlier = map[string]int64{}
+	}
 	for group, epoch := range epochs {
-		if known, ok := f.Epochs[group]; !ok || epoch < known {
-			f.Epochs[group] = epoch
+		if latest := f.Epochs[group]; epoch != latest {
+			f.Epochs[group], f.Earlier[group] = max(epoch, latest), max(f.Earlier[group], min(epoch, latest))
 		}
 	}
 }
@@ -117,9 +129,9 @@ func (l *Log) Add(f Failure) {
 		e = &entry{Failure: Failure{Kind: f.Kind}}
 		l.kinds.Add(f.Kind, e)
 	}
-	e.Message, e.Application, e.last = f.Message, f.Application, time.Now()
+	e.Message, e.Application, e.Outage, e.last = f.Message, f.Application, f.Outage, time.Now()
 	e.Count++
-	e.keepEarliest(f.Epochs)
+	e.noteEpochs(f.Epochs)
 	total.WithLabelValues(f.SQLState, f.Statement).Inc()
 }
 
@@ -155,7 +167,8 @@ func (l *Log) Report() Report {
 	for _, e := range l.entries() {
 		if ago := time.Since(e.last); ago < shown {
 			f := e.Failure
-			f.PerSecond, f.AgoSeconds, f.Epochs = e.rate.perSecond(l.seconds, e.Count), ago.Seconds(), maps.Clone(e.Epochs)
+			f.PerSecond, f.AgoSeconds = e.rate.perSecond(l.seconds, e.Count), ago.Seconds()
+			f.Epochs, f.Earlier = maps.Clone(e.Epochs), maps.Clone(e.Earlier)
 			r.Failures = append(r.Failures, f)
 		}
 	}

@@ -56,27 +56,33 @@ func (s *Session) CountError(cause error, told *pgconn.PgError) {
 			}
 		}
 	}
-	if s.comesOfOutage(cause, told) { // which explains it better than any flip
+	lost := txn.IsLost(cause) || told.Code == sqlstate.OutcomeUnknown
+	if lost || told.Code == sqlstate.Retry || told.Code == sqlstate.SessionLost {
+		f.Outage = s.failedStores()
+	}
+	if lost || f.Outage != nil { // which explains it better than the last flip, so it counts as older
 		for name := range f.Epochs {
-			f.Epochs[name] = 0
+			f.Epochs[name]--
 		}
 	}
 	slog.Debug("a client gets an error of cleave's", "sqlstate", told.Code, "statement", f.Statement, "error", told.Message, "detail", told.Detail)
 	s.Failures.Add(f)
 }
 
-// comesOfOutage says whether a store is down, or the transaction has lost one, if only to a failover that is long over.
-func (s *Session) comesOfOutage(cause error, told *pgconn.PgError) bool {
-	passing := told.Code == sqlstate.Retry || told.Code == sqlstate.SessionLost
+// failedStores names those that are down, or whose primary the transaction has outlasted, if only by a failover that is long over.
+func (s *Session) failedStores() (names []string) {
 	began := cmp.Or(s.Attempt.Began, time.Now().Add(-store.HoldLimit))
-	return txn.IsLost(cause) || told.Code == sqlstate.OutcomeUnknown || slices.ContainsFunc(s.Stores.All(), func(at *store.Store) bool {
+	for _, at := range s.Stores.All() {
 		select {
 		case <-at.Down():
-			return true
 		default:
-			return passing && at.FailedSince(began)
+			if !at.FailedSince(began) {
+				continue
+			}
 		}
-	})
+		names = append(names, at.Name)
+	}
+	return names
 }
 
 // IsOwnError is causedByCleave for an error that the client has yet to be told.
