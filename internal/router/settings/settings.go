@@ -466,7 +466,9 @@ func (k *Keeper) AdoptSettings(values map[string]string) error {
 	}
 	for _, setting := range RoleSettings {
 		if name, ok := values[setting]; ok && !k.admitted {
-			k.lookUpRole(name)
+			if _, err := k.lookUpRole(name); err != nil {
+				return err
+			}
 		}
 	}
 	k.identifyRoles(values)
