@@ -298,9 +298,11 @@ func orElse(err error, format string, args ...any) error {
 	return fmt.Errorf(format, args...)
 }
 
-// Slots names a managed store's logical slots: those that a new primary would make again, and those that are read past the routers.
-func Slots(ctx context.Context, db *pgxpool.Pool) (kept, direct []string, err error) {
-	err = db.QueryRow(ctx, `SELECT array_agg(name::text) FILTER (WHERE routed IS NOT false), array_agg(name::text) FILTER (WHERE NOT routed)
-		FROM cleave.slots WHERE name <> 'cleave_keeper'`).Scan(&kept, &direct)
-	return kept, direct, err
+// Slots names a managed store's logical slots: those that a new primary would make again, those that are read past the routers,
+// and those with two_phase whose plugin cannot give a copy that flag.
+func Slots(ctx context.Context, db *pgxpool.Pool) (kept, direct, twoPhase []string, err error) {
+	err = db.QueryRow(ctx, `SELECT array_agg(name::text) FILTER (WHERE routed IS NOT false), array_agg(name::text) FILTER (WHERE NOT routed),
+			(SELECT array_agg(slot_name::text) FROM pg_replication_slots WHERE two_phase AND plugin <> 'pgoutput' AND NOT temporary AND EXISTS (TABLE cleave.slots))
+		FROM cleave.slots WHERE name <> 'cleave_keeper'`).Scan(&kept, &direct, &twoPhase)
+	return kept, direct, twoPhase, err
 }

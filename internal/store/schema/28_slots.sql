@@ -7,9 +7,11 @@ CREATE TABLE cleave.slots (
     confirmed pg_lsn NOT NULL,
     timeline  text   NOT NULL,
     routed    boolean, -- its last reader came through a router, and so has seen nothing that a failover can undo; null if it has had none
-    since     pg_lsn,  -- where it was first seen
-    two_phase pg_lsn   -- where a copy must get that flag, if the slot has it
+    since     pg_lsn   -- where it was first seen
 );
+
+-- Those that have two_phase, with the position at which a copy must get that flag.
+CREATE TABLE cleave.two_phase_slots (name name PRIMARY KEY, two_phase pg_lsn NOT NULL);
 
 -- The backends that routers have passed clients through to. A client could undo any mark on its own session.
 CREATE TABLE cleave.routed_readers (pid int PRIMARY KEY, began timestamptz NOT NULL);
@@ -73,7 +75,8 @@ BEGIN
     PERFORM pg_copy_logical_replication_slot(slot_name, 'cleave_keeper', false, 'pgoutput') FROM (SELECT slot_name FROM pg_replication_slots
         WHERE database = current_database() AND wal_status <> 'lost' AND confirmed_flush_lsn IS NOT NULL ORDER BY confirmed_flush_lsn LIMIT 1) furthest_behind
     WHERE (SELECT every(slot_name <> 'cleave_keeper') AND count(*) < current_setting('max_replication_slots')::int FROM pg_replication_slots);
-    FOR lost IN SELECT s.*, own.confirmed_flush_lsn AS own, own.active, keeper.confirmed_flush_lsn <= least(confirmed, s.two_phase) AS reachable FROM cleave.slots s
+    FOR lost IN SELECT s.*, t.two_phase, own.confirmed_flush_lsn AS own, own.active, keeper.confirmed_flush_lsn <= least(confirmed, t.two_phase) AS reachable
+        FROM cleave.slots s LEFT JOIN cleave.two_phase_slots t USING (name)
         LEFT JOIN pg_replication_slots own ON own.slot_name = name
         LEFT JOIN pg_replication_slots keeper ON keeper.slot_name = 'cleave_keeper' AND keeper.wal_status <> 'lost'
         WHERE timeline <> present AND name <> 'cleave_keeper' AND own.wal_status IS DISTINCT FROM 'lost'
@@ -106,13 +109,18 @@ BEGIN
             stats_reset IS NULL AND EXISTS (SELECT FROM cleave.feed_turns t WHERE t.timeline = present AND readers ? slot_name) AS replaced -- see cleave.end_feeds
         FROM pg_replication_slots r LEFT JOIN pg_stat_replication_slots USING (slot_name) LEFT JOIN pg_stat_replication ON pid = active_pid
         WHERE database = current_database() AND NOT temporary AND (plugin = 'pgoutput' OR NOT two_phase) AND wal_status <> 'lost' AND slot_name <> 'cleave_keeper'
+    ), flags AS (
+        INSERT INTO cleave.two_phase_slots SELECT slot_name, flagged FROM listed WHERE flagged IS NOT NULL
+        ON CONFLICT (name) DO UPDATE SET two_phase = excluded.two_phase
+    ), unflagged AS (
+        DELETE FROM cleave.two_phase_slots WHERE name NOT IN (SELECT slot_name FROM listed WHERE flagged IS NOT NULL)
     ), noted AS (
         INSERT INTO cleave.slots AS old
-        SELECT slot_name, plugin, confirmed_flush_lsn, present, marked OR slot_name ^@ 'cleave_feed_', confirmed_flush_lsn, flagged
+        SELECT slot_name, plugin, confirmed_flush_lsn, present, marked OR slot_name ^@ 'cleave_feed_', confirmed_flush_lsn
         FROM listed WHERE confirmed_flush_lsn IS NOT NULL
         UNION ALL
-        SELECT 'cleave_keeper', 'pgoutput', least(horizon, min(coalesce(confirmed_flush_lsn, restart_lsn)), min(flagged)), present, NULL, NULL, NULL FROM listed
-        ON CONFLICT (name) DO UPDATE SET (plugin, confirmed, two_phase, timeline, routed) = (excluded.plugin, excluded.confirmed, excluded.two_phase, present,
+        SELECT 'cleave_keeper', 'pgoutput', least(horizon, min(coalesce(confirmed_flush_lsn, restart_lsn)), min(flagged)), present, NULL, NULL FROM listed
+        ON CONFLICT (name) DO UPDATE SET (plugin, confirmed, timeline, routed) = (excluded.plugin, excluded.confirmed, present,
             coalesce(excluded.routed, old.routed, nullif(guarded OR excluded.confirmed = old.confirmed, true))),
             since = CASE WHEN (SELECT replaced OR old.timeline <> present AND restart_lsn > old.confirmed FROM listed WHERE slot_name = old.name)
                 THEN excluded.since ELSE old.since END -- it only has the name of the one that was noted
