@@ -49,6 +49,7 @@ type Report struct {
 	KeepsSlots  bool   `json:"keeps_slots,omitempty"` // a standby could make the logical ones if it were promoted
 	SlowDisk    bool   `json:"slow_disk,omitempty"`   // a flush of its log has lately taken over 50 ms
 	CommitMS    int64  `json:"commit_ms,omitempty"`   // what a primary's commits take, once all have been slow for a while
+	Trusted     string `json:"trusted,omitempty"`     // the file that says that --trust-disk may have lost writes
 	Detail      string `json:"detail,omitempty"`      // what it is waiting for
 }
 
@@ -113,7 +114,7 @@ func (s *supervisor) report() peerReport {
 	}
 	r := Report{
 		Name: s.store.Nodes[s.self].Name, Role: Joining, Term: uint64(e.Term), Voting: e.Voter, PID: os.Getpid(),
-		Position: uint64(max(e.Reading.Position.LSN, e.Disk.End.LSN)), Detail: waiting,
+		Position: uint64(max(e.Reading.Position.LSN, e.Disk.End.LSN)), Detail: waiting, Trusted: s.agent.server.Trusted(),
 	}
 	switch {
 	case e.Ready:

@@ -11,6 +11,7 @@ import (
 	"os/exec"
 	"path/filepath"
 	"slices"
+	"sync/atomic"
 	"syscall"
 
 	"cleave/internal/base/config"
@@ -22,7 +23,7 @@ import (
 // spareRoom is the free space below which a disk counts as full.
 const spareRoom = 32 << 20
 
-// Server is a node's directory. Only Full and those for an offer of unlogged relations may be called while another method runs.
+// Server is a node's directory. Only Full, Trusted and those for an offer of unlogged relations may be called while another method runs.
 type Server struct {
 	cluster *config.Cluster
 	store   config.Store
@@ -33,6 +34,7 @@ type Server struct {
 	log     wal.Dir
 	lock    *os.File
 	witness *os.File // a file of the data directory, held open so that no other can get its inode
+	trusted atomic.Bool
 }
 
 // Open takes a node's directory for this process alone, and ends whatever an earlier supervisor left running there.
@@ -69,6 +71,7 @@ func (s *Server) take(ctx context.Context) error {
 	}
 	s.killAll()
 	s.Replaced()
+	s.trusted.Store(exists(s.path("trusted")))
 	if err := pgbin.Own(s.dir); err != nil {
 		return err
 	}

@@ -1,6 +1,6 @@
 #!/usr/bin/python3
-"""A role with no privilege can hold one of cleave's locks, and so stall the reads and the DDL of others. It can do as much to one
-PostgreSQL, which docs/guarantees.md relies on. In both, the work goes on once that role's session has ended.
+"""A role with no privilege can hold one of cleave's locks, and so stall the reads, writes and DDL of others. It can do as much to one
+PostgreSQL, which docs/guarantees.md relies on. In both, the work goes on once that role's session has ended. `status` names the session if its lock is one that only cleave takes.
 """
 import pathlib
 import sys
@@ -11,11 +11,13 @@ sys.dont_write_bytecode = True
 sys.path.insert(0, str(pathlib.Path(__file__).resolve().parent))
 from roles import PASSWORD, everywhere, login
 from rig import answer, cluster, connect, plain, verdict
+from stores.helpers import until
 
 SCHEMA = f"CREATE ROLE guest LOGIN PASSWORD '{PASSWORD}'; CREATE TABLE a (id int); CREATE TABLE b (id int)"
 READ, DDL = "BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT * FROM a JOIN b USING (id); COMMIT", "CREATE TABLE another ()"
 GATE = "DO $$ BEGIN EXECUTE format('SELECT %I.%I()', 'cleave', 'pass_gate'); END $$"
 LOCK = "SELECT pg_advisory_xact_lock(hashtextextended('cleave ddl', 0))"
+WRITE, FENCE = "INSERT INTO b VALUES (1)", "SELECT pg_advisory_xact_lock(1668050481, 1)"
 
 
 def stalls(dsn: str, work: str, hold: str, queue: str = "") -> bool:
@@ -31,6 +33,8 @@ def stalls(dsn: str, work: str, hold: str, queue: str = "") -> bool:
         worker.start()
         worker.join(1)
         stalled = not done
+        if hold in (LOCK, FENCE):
+            until(lambda: any("role guest" in problem for problem in c.status()["problems"]), 60, "status is silent")
         holder.execute("ROLLBACK")
         worker.join()
         waiting.join()
@@ -41,7 +45,7 @@ with cluster("shared,s1", nodes=1, routers=1) as c, plain() as alone:
     router = c.routers()[0]
     everywhere([router, alone], SCHEMA)
     c.split("g", "b", "s1")
-    got = {"cleave": [stalls(router, READ, GATE), stalls(router, DDL, LOCK)],
+    got = {"cleave": [stalls(router, READ, GATE), stalls(router, DDL, LOCK), stalls(router, WRITE, FENCE)],
            "one PostgreSQL": [stalls(alone, work, f"PREPARE p AS TABLE {table}", f"CREATE RULE r AS ON INSERT TO {table} DO NOTHING")
-                              for work, table in ((READ, "a"), (DDL, "pg_depend"))]}
+                              for work, table in ((READ, "a"), (DDL, "pg_depend"), (WRITE, "b"))]}
     verdict(all(map(all, got.values())), f"expected each to wait and then succeed, got {got}")

@@ -17,6 +17,7 @@ with cluster("shared,s1", nodes=1) as c:
         restart(c, ["router-1"])
         c("switchover", "s1", "--to", "s1-2")
         whole(c)
+        assert not any("--trust-disk" in problem for problem in c.status()["problems"]), "a store of one has lost nothing by growing"
         c.pause("s1-1")
         time.sleep(12)  # until the primary has given its stream up
         conn = connect(dsn)

@@ -1,7 +1,7 @@
 #!/usr/bin/python3
 # Expected to fail.
 """Two of a store's three disks are lost, with a cross-store commit that the third lacks. Once an operator trusts that disk, the other store still has its half.
-CONTROL=1 lets the log reach it."""
+`status` must say that it may, until the operator takes that back. CONTROL=1 lets the log reach it."""
 import pathlib
 import shutil
 import signal
@@ -36,6 +36,10 @@ with cluster("shared,s1", routers=1) as c:
             c.start(name)
         until(lambda: isinstance(answer(connect(dsn), "TABLE orders"), list), 90, "the store does not come back")
         got = [answer(connect(dsn), f"TABLE {table}") for table in ("orders", "invoices")]
+        note = c.dir / "data" / survivor / "trusted"
+        assert any(str(note) in problem for problem in c.status()["problems"]), "status is silent"
+        note.unlink()
+        assert not any("--trust-disk" in problem for problem in c.status()["problems"])
     finally:
         send(family(trusted.pid), signal.SIGKILL)
         trusted.wait()
