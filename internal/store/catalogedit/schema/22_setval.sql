@@ -33,7 +33,8 @@ CREATE FUNCTION cleave.guard_setval() RETURNS void LANGUAGE plpgsql SET search_p
 BEGIN
     PERFORM cleave.replace_setval() WHERE to_regtype('pg_catalog.cleave_settable') IS NULL AND cleave.is_superuser();
     PERFORM cleave.guard_fast_path() WHERE NOT cleave.guards_fast_path() AND cleave.is_superuser();
-    IF EXISTS (SELECT FROM cleave.split) AND cleave.is_superuser() THEN -- not before, since this helper cannot report a bad name softly
+    -- Only once it is needed, since this helper cannot report a bad name softly.
+    IF (EXISTS (SELECT FROM cleave.split) OR EXISTS (SELECT FROM pg_auth_members WHERE roleid = 'pg_write_all_data'::regrole)) AND cleave.is_superuser() THEN
         UPDATE pg_type SET typinput = to_regproc('cleave_own_input') WHERE oid = 'regclass'::regtype AND typinput = 'regclassin'::regproc;
     END IF;
 END $$;
@@ -134,14 +135,17 @@ BEGIN
         cleave.give_body('setval(regclass, bigint, boolean)', 'SELECT pg_catalog.cleave_setval($1, $2, $3)'), cleave.replan();
 END $$;
 
--- An aggregate calls its functions past the planner, and so without their bodies.
+-- An aggregate calls its functions past the planner, and so without their bodies. One that is older than cleave blocks a move.
+CREATE VIEW cleave.unplanned_calls (aggregate, function) AS
+SELECT aggfnoid::oid, proname FROM pg_catalog.pg_aggregate
+    JOIN pg_catalog.pg_proc f ON f.oid IN (aggtransfn, aggfinalfn, aggcombinefn, aggmtransfn, aggminvtransfn, aggmfinalfn)
+WHERE pronamespace = 'pg_catalog'::regnamespace AND proname IN ('setval', 'nextval', 'cleave_nextval');
+
 CREATE FUNCTION cleave.refuse_unplanned_calls() RETURNS void LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
 BEGIN
-    PERFORM cleave.fail('0A000', format('aggregate %s would call %s past the fence', object_identity, proname), -- unsupported.Unplanned
+    PERFORM cleave.fail('0A000', format('aggregate %s would call %s past the fence', object_identity, function), -- unsupported.Unplanned
         'Give it a function of your own that makes the call.')
-    FROM pg_event_trigger_ddl_commands() JOIN pg_aggregate ON aggfnoid = objid
-        JOIN pg_proc f ON f.oid IN (aggtransfn, aggfinalfn, aggcombinefn, aggmtransfn, aggminvtransfn, aggmfinalfn)
-    WHERE pronamespace = 'pg_catalog'::regnamespace AND proname IN ('setval', 'nextval', 'cleave_nextval');
+    FROM pg_event_trigger_ddl_commands() JOIN cleave.unplanned_calls ON aggregate = objid;
 END $$;
 
 -- What nextval's body does: whether it asks the fence, and whose draws it counts since when (see cleave.watch_draws).
