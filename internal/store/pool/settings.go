@@ -156,12 +156,13 @@ func (c *Conn) Use(s *Settings) error {
 	}
 	c.QueueSync()
 	err := c.Receive(nil)
-	if err == nil {
+	switch {
+	case err == nil:
 		c.settle(s)
-	} else if s.accepted && !c.restores && sqlstate.Of(err) == sqlstate.InsufficientPrivilege {
+	case s.accepted && !c.restores && sqlstate.Of(err) == sqlstate.InsufficientPrivilege:
 		c.restores = true
 		return c.Use(s)
-	} else if sqlstate.Of(err) == sqlstate.Retry { // from cleave.require_role
+	case sqlstate.Of(err) == sqlstate.Retry: // from cleave.require_role
 		c.renames.Add(1)
 	}
 	return err
