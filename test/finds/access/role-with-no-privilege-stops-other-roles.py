@@ -44,8 +44,12 @@ def stalls(dsn: str, work: str, hold: str, queue: str = "") -> bool:
 with cluster("shared,s1", nodes=1, routers=1) as c, plain() as alone:
     router = c.routers()[0]
     everywhere([router, alone], SCHEMA)
-    c.split("g", "b", "s1")
-    got = {"cleave": [stalls(router, READ, GATE), stalls(router, DDL, LOCK), stalls(router, WRITE, FENCE)],
+    c("group", "create", "g", "--owner", "g", "--tables", "b")
+    c("move", "g", "--to", "s1")
+    writes = stalls(router, WRITE, FENCE)  # a router takes a client's locks in the first store
+    c("flip", "g")
+    c("finish", "g", "--yes")
+    got = {"cleave": [stalls(router, READ, GATE), stalls(router, DDL, LOCK), writes],
            "one PostgreSQL": [stalls(alone, work, f"PREPARE p AS TABLE {table}", f"CREATE RULE r AS ON INSERT TO {table} DO NOTHING")
                               for work, table in ((READ, "a"), (DDL, "pg_depend"), (WRITE, "b"))]}
     verdict(all(map(all, got.values())), f"expected each to wait and then succeed, got {got}")
