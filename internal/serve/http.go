@@ -51,7 +51,9 @@ func (g guard) wrap(h http.Handler) http.Handler {
 		case !g.loopback && r.TLS == nil: // so that no browser sends the password in the clear
 			http.Redirect(w, r, "https://"+r.Host+r.URL.RequestURI(), http.StatusTemporaryRedirect) //nolint:gosec // to the host that the client named
 		default:
-			w.Header().Set("WWW-Authenticate", `Basic realm="cleave"`)
+			if r.Header.Get("Sec-Fetch-Dest") != "empty" { // a script's request would hang behind the browser's prompt, and learn nothing
+				w.Header().Set("WWW-Authenticate", `Basic realm="cleave"`)
+			}
 			http.Error(w, "give any user name, and the password that `cleave dashboard` prints", http.StatusUnauthorized)
 		}
 	})

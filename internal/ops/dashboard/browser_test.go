@@ -17,19 +17,28 @@ import (
 	"cleave/internal/testkit/pgtest"
 )
 
-// render returns the page's document once its script has run.
-func render(t *testing.T, browser, url string) string {
+func browser(ctx context.Context, t *testing.T, more ...string) *exec.Cmd {
 	t.Helper()
+	program, err := exec.LookPath("chromium")
+	if err != nil {
+		pgtest.Lacks(t, "chromium is not installed")
+	}
 	args := []string{
 		"--headless", "--disable-gpu", "--disable-quic", "--no-first-run", "--disable-background-networking", "--disable-component-update",
-		"--disable-sync", "--no-proxy-server", "--user-data-dir=" + t.TempDir(), "--virtual-time-budget=900", "--dump-dom",
+		"--disable-sync", "--no-proxy-server", "--user-data-dir=" + t.TempDir(),
 	}
 	if os.Geteuid() == 0 {
 		args = append(args, "--no-sandbox") // Chromium does not start as root otherwise
 	}
+	return exec.CommandContext(ctx, program, append(args, more...)...)
+}
+
+// render returns the page's document once its script has run.
+func render(t *testing.T, url string) string {
+	t.Helper()
 	ctx, cancel := context.WithTimeout(t.Context(), clustertest.Timeout)
 	defer cancel()
-	page, err := exec.CommandContext(ctx, browser, append(args, url)...).Output()
+	page, err := browser(ctx, t, "--virtual-time-budget=900", "--dump-dom", url).Output()
 	require.NoError(t, err)
 	return string(page)
 }
@@ -58,12 +67,8 @@ func contend(t *testing.T, c *clustertest.Cluster) (stop func()) {
 }
 
 func TestTheDashboardInABrowser(t *testing.T) {
-	browser, err := exec.LookPath("chromium")
-	if err != nil {
-		pgtest.Lacks(t, "chromium is not installed")
-	}
 	c := clustertest.Start(t, clustertest.Options{AllControl: true})
-	_, err = c.Connect(0).Exec(t.Context(), `CREATE TABLE customers (id int PRIMARY KEY);
+	_, err := c.Connect(0).Exec(t.Context(), `CREATE TABLE customers (id int PRIMARY KEY);
 		CREATE TABLE orders (id int PRIMARY KEY, customer int REFERENCES customers)`)
 	require.NoError(t, err)
 	c.Run("group", "create", "sales", "--owner", "<b>team</b>", "--tables", "orders")
@@ -71,7 +76,7 @@ func TestTheDashboardInABrowser(t *testing.T) {
 	c.Run("flip", "sales")
 	url := "http://" + c.Config.Control[0].HTTP + "/"
 
-	page := render(t, browser, url)
+	page := render(t, url)
 	for _, want := range []string{">healthy<", ">flipped<", "orders → shared", "sales (copy)", ">1 key<", ">flip sales<", "&lt;b&gt;team"} {
 		require.Contains(t, page, want)
 	}
@@ -81,7 +86,7 @@ func TestTheDashboardInABrowser(t *testing.T) {
 	plotted := regexp.MustCompile(`(?s)aria-label="Hot keys".*<path d="M.*>public\.stock 42: [1-9]`)
 	advised := regexp.MustCompile(`<code[^>]*>UPDATE stock SET n = n \+ \? .*>batched<`)
 	require.Eventually(t, func() bool {
-		page = render(t, browser, url)
+		page = render(t, url)
 		return plotted.MatchString(page) && advised.MatchString(page)
 	}, clustertest.Timeout, time.Millisecond)
 	stop()
@@ -89,7 +94,7 @@ func TestTheDashboardInABrowser(t *testing.T) {
 	refused := c.Connect(0)
 	require.Eventually(t, func() bool {
 		_, _ = refused.Exec(t.Context(), `WITH c AS (DELETE FROM customers RETURNING id) DELETE FROM orders`)
-		page = render(t, browser, url)
+		page = render(t, url)
 		return strings.Contains(page, "clients get SQLSTATE 0A000")
 	}, clustertest.Timeout, time.Millisecond)
 	require.Contains(t, page, "DELETE FROM orders</li>")
@@ -98,14 +103,14 @@ func TestTheDashboardInABrowser(t *testing.T) {
 
 	c.Kill("orders-1")
 	require.Eventually(t, func() bool { // the store has a primary until its lease runs out
-		page = render(t, browser, url)
+		page = render(t, url)
 		return strings.Contains(page, `class="store bad"`)
 	}, clustertest.Timeout, time.Millisecond)
 	require.Contains(t, page, "<li>orders-1: not running</li>")
 	shows := func(all ...string) {
 		t.Helper()
 		require.Eventually(t, func() bool {
-			page = render(t, browser, url)
+			page = render(t, url)
 			return !slices.ContainsFunc(all, func(want string) bool { return !strings.Contains(page, want) })
 		}, clustertest.Timeout, time.Millisecond, all)
 	}

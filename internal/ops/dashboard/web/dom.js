@@ -37,6 +37,10 @@ export function table(headings, rows, whenEmpty) {
 /** @type {(n: number) => string} */
 export const number = (n) => n.toLocaleString("en", { maximumFractionDigits: n < 10 ? 1 : 0 });
 
+/** @type {(seconds: number) => string} */
+export const duration = (seconds) =>
+  seconds < 100 ? `${Math.ceil(seconds)} s` : seconds < 6000 ? `${Math.round(seconds / 60)} min` : `${number(seconds / 3600)} h`;
+
 /** @type {(time: string | number) => string} */
 export const moment = (time) => new Date(time).toLocaleString("sv", { timeZoneName: "short" });
 

@@ -1,6 +1,6 @@
 // @ts-check
 // Polls the cluster's state and redraws the page.
-import { byId, fill, html, moment, number, table } from "./dom.js";
+import { byId, duration, fill, html, moment, number, table } from "./dom.js";
 import { drawHot } from "./hot.js";
 import { drawPicture } from "./picture.js";
 import { drawPlots } from "./plots.js";
@@ -43,7 +43,8 @@ function drawHealth({ routers, coordinators, movers, control, ...status }) {
 function groupRow(group, controlDown) {
   const peer = group.peer || group.last_peer;
   const phase = group.store ? group.phase : "unavailable";
-  const copied = html("span", {}, html("progress", { value: group.progress }), `${Math.floor(100 * group.progress)}%`);
+  const left = group.seconds_left ? `, ${duration(group.seconds_left)} left` : "";
+  const copied = html("span", {}, html("progress", { value: group.progress }), `${Math.floor(100 * group.progress)}%${left}`);
   return [
     html("b", { title: (group.tables ?? []).join(", ") }, group.name),
     group.owner,
@@ -68,15 +69,19 @@ const auditRows = (entries) => entries
 /** What the page's own server last said, and when. */
 const last = { time: 0, dashboards: /** @type {string[]} */ ([]) };
 
-/** @type {(error: unknown) => void} */
-function drawLost(error) {
+const newSecret = "If the cluster's secret has been rotated, load this page again with the password that `cleave dashboard` now prints.";
+
+/** @type {(trouble: string) => void} */
+function drawLost(trouble) {
   const others = last.dashboards.filter((address) => address !== location.host);
   setHealth("bad", "out of date");
   fill(byId("lost"),
-    `This page's server, ${location.host}, does not answer (${error instanceof Error ? error.message : error}). The cluster may still be working.`,
+    `This page's server, ${location.host}, ${trouble}. The cluster may still be working.`,
+    location.protocol === "https:" ? ` ${newSecret}` : "", // its certificate changes too, which a script cannot tell from an outage
     last.time ? ` All below is as of ${moment(last.time)}.` : "",
     others.length ? " Try:" : "",
     ...others.flatMap((address) => [" ", html("a", { href: `${location.protocol}//${address}/` }, address)]));
+  document.body.classList.add("stale");
 }
 
 /** @type {(state: State) => void} */
@@ -101,14 +106,14 @@ async function refresh() {
     // A URL that carries the password cannot be the base of a request.
     const url = new URL("api/state", location.origin + location.pathname);
     const response = await fetch(url, { signal: AbortSignal.timeout(timeoutMS) });
+    if (response.status === 401) return drawLost("no longer takes its password");
     if (!response.ok) throw new Error(await response.text());
     const state = await response.json();
     draw(state);
     Object.assign(last, { time: Date.now(), dashboards: state.dashboards });
     document.body.classList.remove("stale");
   } catch (error) {
-    drawLost(error);
-    document.body.classList.add("stale");
+    drawLost(`does not answer (${error instanceof Error ? error.message : error})`);
   }
   setTimeout(refresh, refreshMS);
 }

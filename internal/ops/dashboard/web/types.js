@@ -6,7 +6,8 @@
  * @typedef {{name: string, role: string, voting: boolean, term: number, lag_bytes: number, detail?: string}} StoreNode
  * @typedef {{name: string, external: boolean, primary: string, nodes: StoreNode[]}} Store
  * @typedef {{name: string, owner: string, tables: ?string[], store: string, peer: string, epoch: number, phase: string,
- *   lag_ms: ?number, last_stall_ms: number, progress: number, paused: boolean, detail: string, last_store?: string, last_peer?: string}} Group
+ *   lag_ms: ?number, last_stall_ms: number, progress: number, seconds_left?: number, paused: boolean, detail: string,
+ *   last_store?: string, last_peer?: string}} Group
  * @typedef {{routers: Process[], coordinators: Process[], movers: Process[], control: Process[], stores: Store[],
  *   groups: Group[], groups_old: boolean, problems: string[], warnings: string[]}} Status
  * @typedef {{time: number, transactions: Record<string, number>, errors: number, own_errors: number, p50_ms: ?number, p99_ms: ?number,
