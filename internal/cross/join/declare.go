@@ -24,7 +24,7 @@ func (c *compiler) opening(cursor, sql string) string {
 	var values []string
 	places := map[int]int{}
 	for _, cast := range paramCasts(tree) {
-		values = append(values, "cleave.exact_text("+c.printCast(cast)+")")
+		values = append(values, c.textOf(cast))
 		places[int(cast.Arg.GetParamRef().Number)] = len(values)
 	}
 	form := analyze.ReplaceParams(strings.ReplaceAll(sql, "%", "%%"), func(number int) string { return fmt.Sprintf("%%%d$L", places[number]) })
@@ -39,6 +39,16 @@ func paramCasts(tree *pg.Node) (casts []*pg.TypeCast) {
 		}
 	}
 	return casts
+}
+
+// textOf prints a parameter with its cast, and fails for a value that would not read back the same.
+func (c *compiler) textOf(cast *pg.TypeCast) string {
+	value := c.printCast(cast)
+	if schema, name := analyze.SplitName(cast.TypeName.Names); isCarrier(name) && (schema == "" || schema == "pg_catalog") {
+		return "cleave.exact_text(" + value + ")"
+	}
+	_, typ, _ := strings.Cut(value, "::")
+	return fmt.Sprintf("cleave.checked_text(%s, (SELECT cleave.misprints(pg_catalog.pg_typeof(NULL::%s))))", value, typ)
 }
 
 func (c *compiler) printCast(cast *pg.TypeCast) string {

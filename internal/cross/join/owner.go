@@ -196,7 +196,7 @@ func (c *compiler) asOwner(view *scan, cursor, sql string, slots []slot) stateme
 	var values []string
 	for _, cast := range paramCasts(tree) {
 		value := c.printCast(cast)
-		values = append(values, "cleave.exact_text("+value+")")
+		values = append(values, c.textOf(cast))
 		text := fmt.Sprintf("$1[%d]", len(values))
 		if _, typ, _ := strings.Cut(value, "::"); cast.TypeName.ArrayBounds != nil {
 			text = exactValue(text, typ)

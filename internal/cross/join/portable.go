@@ -13,9 +13,14 @@ import (
 )
 
 // sessionFunctions are built in, and depend only on settings that a session has in every store.
-var sessionFunctions = []string{
-	"concat", "date", "date_part", "date_trunc", "extract", "length", "timezone", "to_char", "to_date", "to_timestamp",
-}
+// They are all the STABLE ones that compute a value from their arguments, but for format and those that may read the time.
+var sessionFunctions = strings.Fields(`array_to_string concat concat_ws convert convert_from convert_to length quote_literal quote_nullable to_char to_number
+	date date_part date_trunc extract make_timestamptz overlaps timezone to_date to_timestamp xml_is_well_formed
+	jsonb_path_exists_tz jsonb_path_match_tz jsonb_path_query_array_tz jsonb_path_query_first_tz
+	json_to_tsvector jsonb_to_tsvector phraseto_tsquery plainto_tsquery to_tsquery to_tsvector ts_headline websearch_to_tsquery`)
+
+// jsonFunctions are such too, but call the application's casts to json.
+var jsonFunctions = strings.Fields(`array_to_json json_build_array json_build_object jsonb_build_array jsonb_build_object row_to_json to_json to_jsonb`)
 
 // clockOf returns the type of an expression that is the transaction's start, or "".
 func clockOf(n *pg.Node) string {
@@ -73,6 +78,11 @@ func (c *compiler) portable(expr *pg.Node) bool {
 
 // local says whether a function's result may depend on where it runs.
 func (c *compiler) local(f *catalog.Function) bool {
+	if f.Builtin && slices.Contains(jsonFunctions, f.Name) {
+		return slices.ContainsFunc(c.catalog.Operators(catalog.Conversions), func(cast *catalog.Function) bool {
+			return !cast.Builtin && strings.Contains(cast.Result, "json") && c.local(cast)
+		})
+	}
 	if f.Builtin {
 		return f.Aggregate || f.ReturnsSet || !f.Immutable && !slices.Contains(sessionFunctions, f.Name)
 	}

@@ -52,7 +52,7 @@ func (s *scan) wasFetched(row string, columns []*catalog.Column, values []string
 	return fmt.Sprintf("(%s IN (SELECT DISTINCT cleave_place FROM %s) OR "+
 		"(%[4]s, %[1]s) IN (SELECT DISTINCT %[3]s, cleave.latest_place(cleave_place) FROM %[2]s) OR EXISTS (SELECT FROM %[2]s WHERE "+
 		"CASE WHEN %[3]s = %[4]s THEN cleave.is_same_row(cleave_place, %[5]s.tableoid, %[5]s.ctid) END))",
-		placeOf(row), fetched, stateOf(columns, columnsOf("cleave_fetched", columns)), stateOf(columns, values), row)
+		placeOf(row), fetched, s.stateOf(columns, columnsOf("cleave_fetched", columns)), s.stateOf(columns, values), row)
 }
 
 // isUnread says whether the statement writes or locks the scan's rows without looking at them.
@@ -237,13 +237,13 @@ func guard(s *scan, qualified string, source arraySource) (*pg.Node, error) {
 		for i, ref := range s.references(carried) {
 			row = append(row, ref+" AS "+carried[i].Quoted)
 		}
-		state := stateOf(carried, s.references(carried))
+		state := s.stateOf(carried, s.references(carried))
 		cases = same(among(state), carried) + fails(fmt.Sprintf( // the fetch would have returned it, and did not
 			"%s NOT IN (SELECT DISTINCT %[1]s FROM %s) AND EXISTS (SELECT FROM (SELECT %s) t%s)",
 			state, s.standIn(source), strings.Join(row, ", "), s.where(source)))
 	case slices.ContainsFunc(carried, func(c *catalog.Column) bool { return s.keys[c] && !slices.Contains(s.identity(), c) }):
 		judged := slices.DeleteFunc(carried, func(c *catalog.Column) bool { return !s.keys[c] && !slices.Contains(s.identity(), c) })
-		cases = same(among(stateOf(judged, s.references(judged))), s.identity()) + fails(among(key...)) + fails(s.newerThanSnapshot())
+		cases = same(among(s.stateOf(judged, s.references(judged))), s.identity()) + fails(among(key...)) + fails(s.newerThanSnapshot())
 	default:
 		cases = same(among(key...), s.identity()) + fails(s.newerThanSnapshot())
 	}
@@ -251,11 +251,11 @@ func guard(s *scan, qualified string, source arraySource) (*pg.Node, error) {
 }
 
 // stateOf returns an expression that is equal for identical values only, and never NULL.
-func stateOf(columns []*catalog.Column, values []string) string {
+func (s *scan) stateOf(columns []*catalog.Column, values []string) string {
 	values = slices.Clone(values)
 	for i, c := range columns {
 		if _, plain := carriers[base(c).TypeOID]; !plain || base(c).TypeOID == pgtype.Float4OID || base(c).TypeOID == pgtype.Float8OID {
-			values[i] = "cleave.exact_text(" + values[i] + ")" // a session may print floats rounded
+			values[i] = s.textOf(c, values[i]) // a session may print floats rounded
 		}
 	}
 	return "ROW(" + strings.Join(values, ", ") + `)::text COLLATE "C"`
@@ -274,7 +274,7 @@ func (s *scan) newerThanSnapshot() string {
 // fetch would have returned and did not. It is evaluated once.
 func keysStand(s *scan, qualified string, source arraySource) (*pg.Node, error) {
 	key, liveKey := strings.Join(s.references(s.identity()), ", "), strings.Join(columnsOf("t", s.identity()), ", ")
-	state, liveState := stateOf(s.carried(), s.references(s.carried())), stateOf(s.carried(), columnsOf("t", s.carried()))
+	state, liveState := s.stateOf(s.carried(), s.references(s.carried())), s.stateOf(s.carried(), columnsOf("t", s.carried()))
 	var names []string
 	for i := range s.identity() {
 		names = append(names, fmt.Sprint("k", i))
@@ -299,7 +299,7 @@ func topKeysStand(s *scan, source arraySource) (*pg.Node, error) {
 	})
 	fetched := s.rowsSQL(append(slices.Clip(sorted), place), func(c *catalog.Column) string { return c.Name }, source)
 	sameKey := fmt.Sprintf("(%s) = (%s)", strings.Join(columnsOf("t", s.identity()), ", "), strings.Join(columnsOf("k", s.identity()), ", "))
-	moved := append(slices.Clone(s.filters), sameKey, stateOf(sorted, columnsOf("t", sorted))+" <> "+stateOf(sorted, columnsOf("k", sorted)))
+	moved := append(slices.Clone(s.filters), sameKey, s.stateOf(sorted, columnsOf("t", sorted))+" <> "+s.stateOf(sorted, columnsOf("k", sorted)))
 	return analyze.ParseExpression(fmt.Sprintf("(SELECT CASE WHEN EXISTS (SELECT FROM %s k WHERE CASE WHEN NOT EXISTS (SELECT%s WHERE %s OFFSET 0) "+
 		"THEN cleave.latest_place(cleave_place) <> cleave_place ELSE EXISTS (SELECT%[2]s%[4]s OFFSET 0) END) THEN %s ELSE true END)",
 		fetched, s.from(), sameKey, whereOf(moved), s.changed()))
@@ -310,7 +310,7 @@ func topKeysStand(s *scan, source arraySource) (*pg.Node, error) {
 func noNewMatches(s *scan, source arraySource) (*pg.Node, error) {
 	carried, live := s.carried(), columnsOf("t", s.carried())
 	added := fmt.Sprintf("EXISTS (SELECT %s%s EXCEPT ALL SELECT %s FROM %s)",
-		stateOf(carried, live), s.selection(source), stateOf(carried, s.references(carried)), s.standIn(source))
+		s.stateOf(carried, live), s.selection(source), s.stateOf(carried, s.references(carried)), s.standIn(source))
 	if s.placed {
 		added += fmt.Sprintf(" OR EXISTS (SELECT FROM (SELECT %s AS fetched%s OFFSET 0) r WHERE NOT fetched)",
 			s.wasFetched("t", carried, live, source), s.selection(source))

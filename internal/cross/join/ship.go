@@ -61,11 +61,17 @@ func (s *scan) packed(c *catalog.Column) string {
 		return "t." + c.Quoted
 	case b.TypeOID == pgtype.JSONOID || b.TypeOID == pgtype.JSONBOID:
 		return "t." + c.Quoted + "::" + b.Type + "::pg_catalog.text"
-	case b.Category == "E" || b.TypeOID < firstUserOID && b.TypeOID != tsqueryArrayOID:
-		return "cleave.exact_text(t." + c.Quoted + ")"
 	}
-	return fmt.Sprintf("cleave.checked_text(t.%s, (SELECT cleave.column_misprints(cleave.relation(%s, %s), %s)))",
-		c.Quoted, literal.Text(s.table.Schema), literal.Text(s.table.Name), literal.Text(c.Name))
+	return s.textOf(c, "t."+c.Quoted)
+}
+
+// textOf prints a value of a column, and fails for one that would not read back the same.
+func (s *scan) textOf(c *catalog.Column, value string) string {
+	if b := base(c); b.Category == "E" || b.TypeOID < firstUserOID && b.TypeOID != tsqueryArrayOID {
+		return "cleave.exact_text(" + value + ")"
+	}
+	return fmt.Sprintf("cleave.checked_text(%s, (SELECT cleave.column_misprints(cleave.relation(%s, %s), %s)))",
+		value, literal.Text(s.table.Schema), literal.Text(s.table.Name), literal.Text(c.Name))
 }
 
 const tsqueryOID, tsqueryArrayOID = 3615, 3645

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"slices"
+	"strings"
 	"sync"
 	"sync/atomic"
 
@@ -345,6 +346,9 @@ func (a *across) exec(at int, queries []wire.Query) ([]wire.Result, error) {
 		return nil, err
 	}
 	p := a.participants[at]
+	if a.mayShunScans() {
+		queries = slices.Concat([]wire.Query{suspendJIT.To(new(wire.Result))}, queries, []wire.Query{resumeJIT.To(new(wire.Result))})
+	}
 	if a.plan == nil || !a.plan.State.Folds {
 		return a.send(p, queries)
 	}
@@ -355,6 +359,18 @@ func (a *across) exec(at int, queries []wire.Query) ([]wire.Result, error) {
 		p.Conn().PlannedFor = a.x.PID
 	}
 	return results, err
+}
+
+// A fetch may have to scan a table, where the client's statement would not. Before PostgreSQL 18, a plan that goes against a setting
+// such as enable_seqscan costs enough to be compiled, which takes seconds.
+var (
+	suspendJIT = wire.Query{SQL: `SELECT pg_catalog.set_config('jit', 'off', pg_catalog.set_config('cleave.jit', pg_catalog.current_setting('jit'), true) IS NOT NULL)`}
+	resumeJIT  = wire.Query{SQL: `SELECT pg_catalog.set_config('jit', pg_catalog.current_setting('cleave.jit'), true)`}
+)
+
+func (a *across) mayShunScans() bool {
+	byDefault, _ := a.x.Defaults.Value("enable_seqscan")
+	return byDefault == "off" || a.x.Tx.ChangedSettings || strings.Contains(a.x.Settings.Key(), "enable_")
 }
 
 func (a *across) send(p *txn.Participant, queries []wire.Query) ([]wire.Result, error) {

@@ -1,12 +1,8 @@
 #!/usr/bin/python3
-# Expected to fail.
 """A product search by a GIN index, joined to a table in another store, fetches both tables whole, and fails with 54000 at 128 MiB.
 PostgreSQL reads one row of each. No filter with to_tsvector, to_tsquery or their kin narrows a fetch, although it names its
 configuration and so is immutable, and docs/sql.md does not list it among those that narrow nothing. Nor does it list
 jsonb_build_object. Breaks Q4. CONTROL=1 moves nothing.
-
-Cause: portable in internal/cross/join/portable.go judges a call by all overloads of its name, and to_tsvector(text) is only STABLE.
-These functions are missing from sessionFunctions.
 """
 import pathlib
 import sys
