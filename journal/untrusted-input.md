@@ -11,7 +11,18 @@ Two messages from any role ended a router, and a third passed the guard of cleav
 | **Contain the jobs that read clients' input, and end the session** | Chosen. |
 
 Package `contain` runs a session, its `COPY` and its feed, the work ahead of a flip that reads definitions, and a coordinator's handlers. A panic in a part of a session's join, check or DDL is raised again in the session.
-The session then closes its connections, leaves its statement's stages, and rolls back. If the rollback panics too, the process ends, since a flip would wait for that session for good.
+The session then closes its connections, leaves its statement's stages, and rolls back. If the rollback panics too, each part of the session is ended by itself, since a flip would wait for it for good.
+
+That first left out commits, cuts and timers, whose panic [still ended the router](bugs/panic-in-a-commit-ends-the-router.md). Each of those has a failure that it already survives, and a panic now counts as that one.
+
+| A panic in | Counts as |
+| --- | --- |
+| A commit | An unknown outcome. The client loses its connection or gets `08007`, and a coordinator settles what is prepared, as it does for a router that has died. |
+| A cut, or a shared round of barriers, marks or probes | That round's error. A gate opens by itself. |
+| The passing on of notifications | A gap, which ends the listeners. |
+| A loop that watches or loads | Its start. |
+
+The goroutines that follow the stores' leases, keep the pools and carry calls are left as they were. They read no client's input, and a router cannot serve without their state.
 
 Go cannot recover from a stack overflow. The cycles in the call graph were listed by a program, and those over the schema or over strings were read. Most are bounded by the parser's limit, or mark what they have seen. [The rest](bugs/deep-nesting-ends-the-router.md) now have bounds.
 `TestRandomMessagesEndNoSession` draws conversations from statements and names that meet. 3,000 of them found no panic.

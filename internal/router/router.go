@@ -44,6 +44,7 @@ import (
 	"slices"
 
 	"cleave/internal/base/config"
+	"cleave/internal/base/contain"
 	"cleave/internal/base/room"
 	"cleave/internal/base/rpc"
 	"cleave/internal/coordinator"
@@ -104,7 +105,7 @@ func Run(ctx, hurry context.Context, c *config.Cluster, name string, process *se
 	if len(c.Routers) > store.FewRouters {
 		r.shared.Transactions.ShareDraws(r.coordinators)
 	}
-	go failed.Run(life)
+	contain.Keep(life, func() { failed.Run(life) })
 	go room.LimitGarbage(life, usualMemory)
 	process.Handle("GET "+serve.HotRowsPage, http.HandlerFunc(r.hot.ShowHotRows))
 	process.Handle("GET "+failures.Page, http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) { serve.WriteJSON(w, failed.Report()) }))

@@ -4,6 +4,7 @@ import (
 	"sync"
 	"time"
 
+	"cleave/internal/base/contain"
 	"cleave/internal/base/stack"
 )
 
@@ -91,7 +92,7 @@ func (l *Lane[Job]) serve() {
 	l.mu.Unlock()
 
 	var p Pace
-	p, r.Err = l.Run(&r.Job)
+	r.Err = contain.Call(func() (err error) { p, err = l.Run(&r.Job); return err })
 	close(r.Done)
 
 	l.mu.Lock()

@@ -23,6 +23,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
 	"cleave/internal/base/combine"
+	"cleave/internal/base/contain"
 	"cleave/internal/base/rpc"
 	"cleave/internal/commit/barrier"
 	"cleave/internal/commit/xact"
@@ -192,7 +193,8 @@ func (c *Cutter) serve(key string) {
 		}
 		c.queues[key] = nil
 		c.mu.Unlock()
-		inTime, err := c.take(readers)
+		var inTime []bool
+		err := contain.Call(func() (err error) { inTime, err = c.take(readers); return err }) // a gate opens by itself
 		for i, r := range readers {
 			if err == nil && !inTime[i] {
 				r.verdict <- errLate

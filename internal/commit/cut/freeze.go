@@ -7,13 +7,12 @@ import (
 	"slices"
 	"strconv"
 	"strings"
-	"sync"
 	"sync/atomic"
 	"time"
 
 	"github.com/jackc/pgx/v5/pgxpool"
-	"golang.org/x/sync/errgroup"
 
+	"cleave/internal/base/contain"
 	"cleave/internal/base/crashpoint"
 	"cleave/internal/commit/barrier"
 	"cleave/internal/commit/xact"
@@ -121,7 +120,7 @@ func (gs gates) connect(ctx context.Context) (err error) {
 func (gs gates) warm(ctx context.Context, b *barrier.Barrier) {
 	ctx, cancel := context.WithTimeout(ctx, shortestLimit)
 	defer cancel()
-	var all sync.WaitGroup
+	var all contain.Tasks
 	for _, g := range gs {
 		all.Go(func() { _ = g.conn.Conn().PgConn().Exec(ctx, xact.ListUngated(g.tables)).Close() })
 	}
@@ -150,7 +149,7 @@ func (gs gates) freeze(ctx context.Context, b *barrier.Barrier, limit time.Durat
 			}
 		}
 	}
-	var all errgroup.Group
+	var all contain.Group
 	for _, g := range gs {
 		if atOnce || brake {
 			all.Go(func() error { return g.close(ctx, "") })
@@ -200,7 +199,7 @@ func (gs gates) passBarrier(ctx context.Context, b *barrier.Barrier) error {
 
 // open opens every gate. It returns nil if each was still closed, on the true primary, and the plan still held.
 func (gs gates) open(ctx context.Context, marker *xact.Marker) error {
-	var all errgroup.Group
+	var all contain.Group
 	var stirred atomic.Int32
 	for _, g := range gs {
 		if g.conn != nil {

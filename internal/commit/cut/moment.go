@@ -11,9 +11,9 @@ import (
 
 	"github.com/jackc/pgx/v5/pgconn"
 	"github.com/jackc/pgx/v5/pgxpool"
-	"golang.org/x/sync/errgroup"
 
 	"cleave/internal/base/combine"
+	"cleave/internal/base/contain"
 	"cleave/internal/commit/xact"
 	"cleave/internal/pg/literal"
 	"cleave/internal/pg/sqlstate"
@@ -178,7 +178,7 @@ func (m *Moment) keep(room chan struct{}, err error) error {
 	timer := time.AfterFunc(m.limit(), m.end)
 	context.AfterFunc(m.wanted, func() {
 		timer.Stop()
-		_ = m.each(func(_ *store.Store, e *export) error { e.release(); return nil })
+		_ = contain.Call(func() error { return m.each(func(_ *store.Store, e *export) error { e.release(); return nil }) })
 		<-room
 	})
 	return err
@@ -247,7 +247,7 @@ func (m *Moment) snapshot(ctx context.Context, again bool) error {
 
 // each works on the stores that are read, all at once.
 func (m *Moment) each(work func(*store.Store, *export) error) error {
-	var all errgroup.Group
+	var all contain.Group
 	for i, t := range m.tables {
 		if slices.IndexFunc(m.tables, func(o xact.Table) bool { return o.Store == t.Store }) == i {
 			all.Go(func() error { return work(t.Store, m.exports.Of(t.Store)) })

@@ -13,6 +13,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
+	"cleave/internal/base/contain"
 	"cleave/internal/store"
 )
 
@@ -110,7 +111,7 @@ func (d *Detector) read(ctx context.Context) map[string][]lockWait {
 	ctx, cancel := context.WithTimeout(ctx, readTimeout)
 	defer cancel()
 	var mu sync.Mutex
-	var reads sync.WaitGroup
+	var reads contain.Tasks
 	waits := map[string][]lockWait{}
 	for _, s := range d.stores.All() {
 		if g := s.Last(); g.Valid() {

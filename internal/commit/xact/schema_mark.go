@@ -8,8 +8,7 @@ import (
 	"sync"
 	"time"
 
-	"golang.org/x/sync/errgroup"
-
+	"cleave/internal/base/contain"
 	"cleave/internal/store"
 )
 
@@ -58,7 +57,7 @@ func (m *Marker) enterSchemaMark(participants []Participant) (name string, leave
 		defer m.schema.mu.Unlock()
 		mark.open, mark.doubted = mark.open-1, mark.doubted || !complete
 		began := mark.began
-		time.AfterFunc(schemaLinger, func() { m.endSchemaMark(mark, began) })
+		contain.AfterFunc(schemaLinger, func() { m.endSchemaMark(mark, began) })
 	}
 }
 
@@ -79,7 +78,7 @@ func (m *Marker) endSchemaMark(mark *schemaMark, began int) {
 	}
 	ctx, cancel := context.WithTimeout(m.stores.Context(), patience)
 	defer cancel()
-	var all errgroup.Group
+	var all contain.Group
 	for _, s := range mark.stores {
 		all.Go(func() error {
 			_, err := s.Last().Pool.Exec(ctx, takeOffSQL, mark.name, wholeMarkEpochs)

@@ -3,9 +3,9 @@ package xact
 import (
 	"context"
 	"log/slog"
-	"sync"
 	"time"
 
+	"cleave/internal/base/contain"
 	"cleave/internal/base/sleep"
 	"cleave/internal/store"
 	"cleave/internal/store/rolling"
@@ -15,7 +15,7 @@ import (
 // lease, so no coordinator would settle its prepared participants. That is done here first, on the older format's own SQL.
 func UpgradeStores(stores *store.Set) {
 	ctx := stores.Context()
-	go func() {
+	contain.Keep(ctx, func() {
 		for told := ""; ; sleep.For(ctx, 250*time.Millisecond) {
 			select {
 			case <-ctx.Done():
@@ -29,12 +29,12 @@ func UpgradeStores(stores *store.Set) {
 				slog.Warn("cannot upgrade the stores yet", "error", err)
 			}
 		}
-	}()
+	})
 }
 
 // upgradeInUse settles only what stays prepared, since no older coordinator may be left to do that.
 func upgradeInUse(ctx context.Context, stores *store.Set) error {
-	var settlers sync.WaitGroup
+	var settlers contain.Tasks
 	defer settlers.Wait()
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()

@@ -11,6 +11,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"cleave/internal/base/contain"
 	"cleave/internal/base/sleep"
 	"cleave/internal/store"
 )
@@ -56,13 +57,13 @@ type object struct {
 func New(stores *store.Set) *Maps {
 	ms := &Maps{life: stores.Context(), first: stores.First()}
 	seeded := func(s *store.Store) bool { g := s.Last(); return g != nil && g.State.Seeded }
-	go func() {
+	contain.Keep(stores.Context(), func() {
 		for ctx := stores.Context(); stores.Tick(ctx, readAheadEvery); {
 			if (ms.first.Last().Valid() || ms.first.Resting()) && slices.ContainsFunc(stores.All()[1:], seeded) {
 				ms.readAhead(ctx)
 			}
 		}
-	}()
+	})
 	return ms
 }
 

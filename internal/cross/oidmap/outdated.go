@@ -8,6 +8,7 @@ import (
 
 	"github.com/jackc/pgx/v5/pgtype"
 
+	"cleave/internal/base/contain"
 	"cleave/internal/pg/wire"
 	"cleave/internal/store"
 )
@@ -27,7 +28,7 @@ func (ms *Maps) Translator(ctx context.Context, on *store.Primary, schema uint64
 		return ms.Get(ctx, on.Store, schema)
 	}
 	l.renewal.Do(func() {
-		time.AfterFunc(renewWithin/2+rand.N(renewWithin/2), func() { _, _ = ms.Get(ms.life, on.Store, schema) }) // its use would try again
+		contain.AfterFunc(renewWithin/2+rand.N(renewWithin/2), func() { _, _ = ms.Get(ms.life, on.Store, schema) }) // its use would try again
 	})
 	return &outdated{Map: l.Map, ms: ms, at: on.Store, schema: schema}, nil
 }

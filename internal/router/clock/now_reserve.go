@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"cleave/internal/base/contain"
 	"cleave/internal/pg/wire"
 	"cleave/internal/router/state"
 	"cleave/internal/sql/catalog"
@@ -77,7 +78,7 @@ func (c *Clock) reserve(at *store.Store, queries ...wire.Query) {
 	defer stop()
 	began, login, settings, schema := time.Now(), c.Login, c.Settings, c.Tx.View.Catalog.Schema
 	lent := make(chan *pool.Conn)
-	go func() { // since a change of settings heeds no context
+	contain.Go(func() { // since a change of settings heeds no context
 		defer close(lent)
 		conn, err := c.Pools.Get(ctx, at, login, settings, pool.Holding)
 		if err != nil {
@@ -91,7 +92,7 @@ func (c *Clock) reserve(at *store.Store, queries ...wire.Query) {
 			}
 		}
 		conn.Release()
-	}()
+	})
 	var conn *pool.Conn
 	select {
 	case conn = <-lent:

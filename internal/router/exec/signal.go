@@ -3,6 +3,7 @@ package exec
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"strconv"
 	"strings"
@@ -10,6 +11,7 @@ import (
 
 	"github.com/jackc/pgx/v5/pgconn"
 
+	"cleave/internal/base/contain"
 	"cleave/internal/pg/sqlstate"
 	"cleave/internal/pg/unsupported"
 	"cleave/internal/pg/wire"
@@ -56,7 +58,9 @@ func (x *Executor) hearingSignals(conn *pool.Conn, work func() (string, error)) 
 	conn.QueueSync()
 	go func() {
 		defer close(awake)
-		_ = conn.Receive(asleep)
+		if errors.Is(contain.Call(func() error { return conn.Receive(asleep) }), contain.ErrPanic) {
+			conn.Close()
+		}
 		select {
 		case <-finished:
 		default:
@@ -95,10 +99,17 @@ func (x *Executor) awaitingStores() (done func(error) error) {
 	}
 	waited, heard := make(chan error, 1), make(chan error)
 	timer := time.AfterFunc(sleepAfter, func() {
-		_, err := x.hearingSignals(conn, func() (string, error) {
-			err := <-waited
-			return "", cmp.Or(err, x.Tx.Interruption())
+		err := contain.Call(func() error {
+			_, err := x.hearingSignals(conn, func() (string, error) {
+				err := <-waited
+				return "", cmp.Or(err, x.Tx.Interruption())
+			})
+			return err
 		})
+		if errors.Is(err, contain.ErrPanic) {
+			conn.Close()
+			x.Kill(state.ErrFault)
+		}
 		heard <- err
 	})
 	return func(err error) error {
@@ -107,7 +118,7 @@ func (x *Executor) awaitingStores() (done func(error) error) {
 		}
 		waited <- err
 		if err = <-heard; err != nil && conn.Lost() != nil {
-			return x.Doomed
+			return cmp.Or(x.Doomed, err)
 		}
 		return err
 	}

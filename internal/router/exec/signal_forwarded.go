@@ -8,6 +8,7 @@ import (
 	"github.com/jackc/pgx/v5"
 	"github.com/jackc/pgx/v5/pgconn"
 
+	"cleave/internal/base/contain"
 	"cleave/internal/router/state"
 	"cleave/internal/store"
 	"cleave/internal/store/pool"
@@ -35,12 +36,12 @@ func (x *Executor) hearingForwarded(conn *pool.Conn, work func() (string, error)
 	defer giveUp()
 	working, finish := context.WithCancel(x.Life)
 	done := make(chan struct{})
-	go func() {
+	contain.Go(func() {
 		defer close(done)
 		if awaitSignal(ctx, working, ear, conn.PID); working.Err() == nil {
 			x.Tx.Interrupt(state.ErrCanceled)
 		}
-	}()
+	})
 	tag, err := work()
 	finish()
 	defer time.AfterFunc(store.HoldLimit, giveUp).Stop()

@@ -7,12 +7,12 @@ import (
 	"crypto/subtle"
 	"net"
 	"strconv"
-	"sync"
 	"time"
 
 	"github.com/jackc/pgx/v5/pgconn"
 	"github.com/jackc/pgx/v5/pgproto3"
 
+	"cleave/internal/base/contain"
 	"cleave/internal/base/socket"
 	"cleave/internal/pg/sqlstate"
 	"cleave/internal/pg/wire"
@@ -88,7 +88,7 @@ func (r *server) forwardCancel(request *pgproto3.CancelRequest) {
 	ctx, cancel := context.WithTimeout(r.router.Life, forwardLimit)
 	defer cancel()
 	owner, _ := r.routerOf(request.ProcessID)
-	var sending sync.WaitGroup
+	var sending contain.Tasks
 	for i, router := range r.router.Cluster.Routers {
 		if router.Addr == owner || request.ProcessID&state.SessionPID == 0 && i != r.index {
 			sending.Go(func() {

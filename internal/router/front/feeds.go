@@ -90,7 +90,7 @@ func (s *session) serveFeed(name string, params map[string]string) error {
 	f.uplink.to, f.application, f.encoding = to, conn.Params["application_name"], conn.Params["client_encoding"]
 	contain.Go(func() { defer end(); f.ask(ctx) })
 	if at.External { // whose settings can change at any time
-		go func() { f.watchName(ctx, conn.PID); end() }()
+		contain.Go(func() { defer end(); f.watchName(ctx, conn.PID) })
 	}
 	f.answer(ctx, readAhead(ctx, from))
 	return io.EOF // no error of the router's can follow part of a message

@@ -9,6 +9,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"cleave/internal/base/contain"
 	"cleave/internal/pg/sqlstate"
 )
 
@@ -51,16 +52,16 @@ func (s *session) awaitRoom() {
 		case s.Death() != nil || terminated():
 			_ = l.socket.Close()
 		default:
-			time.AfterFunc(stuckWrite, check)
+			contain.AfterFunc(stuckWrite, check)
 		}
 	}
-	time.AfterFunc(stuckWrite, check)
+	contain.AfterFunc(stuckWrite, check)
 }
 
 // watch has the socket checked at an interval from now on, or not at all if that is 0.
 func (l *lookout) watch(interval time.Duration) {
 	if l.interval.Store(int64(interval)); interval > 0 && l.watching.CompareAndSwap(false, true) {
-		time.AfterFunc(interval, l.check)
+		contain.AfterFunc(interval, l.check)
 	}
 }
 
@@ -74,7 +75,7 @@ func (l *lookout) check() {
 		l.gone()
 	}
 	if l.watching.CompareAndSwap(false, true) {
-		time.AfterFunc(interval, l.check)
+		contain.AfterFunc(interval, l.check)
 	}
 }
 

@@ -3,6 +3,7 @@ package front
 import (
 	"math/bits"
 
+	"cleave/internal/base/contain"
 	"cleave/internal/store/pool"
 )
 
@@ -19,6 +20,8 @@ func (s *session) warmFor(sessions int) {
 		return
 	}
 	for _, at := range s.Tracker.Latest().Owners {
-		go s.Pools.WarmUntilWanted(s.Life, at, s.Login, s.Settings, sessions/sessionsPerBackend, func(*pool.Conn) {})
+		contain.Go(func() {
+			s.Pools.WarmUntilWanted(s.Life, at, s.Login, s.Settings, sessions/sessionsPerBackend, func(*pool.Conn) {})
+		})
 	}
 }

@@ -19,6 +19,7 @@ import (
 
 	"cleave/internal/base/combine"
 	"cleave/internal/base/config"
+	"cleave/internal/base/contain"
 	"cleave/internal/base/socket"
 	"cleave/internal/cross/foreignkey"
 	"cleave/internal/cross/join"
@@ -96,7 +97,7 @@ func NewServer(router *state.Shared, self config.Router, hot *deferral.HotRows, 
 	r.lastPID.Store(rand.Uint32()) // so that an id from before a restart is unlikely to be in use
 	r.descriptions, _ = lru.New[descriptionKey, *lazy.Value[*state.Description]](maxDescriptions)
 	r.admissions.visits.Width, r.seats.roles = 4, map[uint32]*sitters{}
-	go r.keepSeats()
+	contain.Keep(router.Life, r.keepSeats)
 	return r, nil
 }
 

@@ -14,6 +14,8 @@ import (
 
 	"github.com/jackc/pgx/v5/pgconn"
 
+	"cleave/internal/base/contain"
+	"cleave/internal/base/crashpoint"
 	"cleave/internal/base/shortcut"
 	"cleave/internal/pg/sqlstate"
 	"cleave/internal/pg/unsupported"
@@ -89,6 +91,7 @@ func (s *session) Reader() *wire.Reader { return s.in }
 
 func (s *session) SetReadDeadline(t time.Time) error { return s.client.SetReadDeadline(t) }
 
+// close takes each step even if another panics, since flips and hot rows would wait for good for what the session has kept.
 func (s *session) close() {
 	s.lookout.watch(0)
 	_ = s.client.Close()
@@ -96,11 +99,17 @@ func (s *session) close() {
 		s.sessions.Delete(s.PID)
 		sessionsOpen.Dec()
 	}
-	s.rollback()
-	s.UnpinAll()
-	s.unlistenAll()
-	s.releaseAll()
-	s.Tx.Close()
+	if !contain.Runs(func() { crashpoint.Hit("session/closing"); s.rollback() }) {
+		contain.Runs(s.Abandon)
+		for _, part := range s.all {
+			contain.Runs(func() { part.End(false) })
+		}
+		contain.Runs(s.Tx.Forget)
+		contain.Runs(func() { s.Tx.LeaveGroups(0) })
+	}
+	for _, step := range []func(){s.UnpinAll, s.unlistenAll, s.releaseAll, s.Tx.Close} {
+		contain.Runs(step)
+	}
 }
 
 var errShutdown = sqlstate.Errorf(sqlstate.AdminShutdown, "terminating connection because the router is stopping")

@@ -39,11 +39,11 @@ const (
 func (r *server) serveClient(conn *socket.Conn) {
 	s, leave := newSession(r, conn), func() {}
 	conn.WhenFull(s.awaitRoom)
-	defer func() { leave() }()
-	defer s.close() // a panic here ends the process, since flips and hot rows would wait for good for what the session has kept
-	if contain.Call(func() error { s.converse(&leave); return nil }) != nil {
-		s.Abandon()
+	if !contain.Runs(func() { s.converse(&leave) }) {
+		contain.Runs(s.Abandon)
 	}
+	s.close()
+	contain.Runs(leave)
 }
 
 // converse serves a client from its login to its last message.

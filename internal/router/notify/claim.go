@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 
+	"cleave/internal/base/contain"
 	"cleave/internal/store"
 )
 
@@ -26,7 +27,7 @@ func (h *Hub) Claim(s *store.Store, process, as uint32, final bool) (release fun
 	number := h.lastClaim.Add(1)
 	send := func(c claim) { h.claims.Of(s).Do(c, func(all []claim) { h.announce(s, all) }) }
 	send(claim{process: process, number: number, as: as, final: final})
-	return func() { go send(claim{process: process, number: number}) }
+	return func() { contain.Go(func() { send(claim{process: process, number: number}) }) }
 }
 
 // announce leaves a store's failure to the commits that follow. It writes no log, and so waits for no standby.

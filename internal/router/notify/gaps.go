@@ -127,6 +127,8 @@ func isDown(s *store.Store) bool {
 
 // watchReach tells the listeners of a store that this router has been cut off from for a while.
 func (h *Hub) watchReach(s *store.Store, step time.Duration) {
+	h.mu.Lock()
+	defer h.mu.Unlock()
 	if h.cutOff[s] += step; !h.inUse(s) || !isDown(s) || !h.MayBeUp(s) {
 		delete(h.cutOff, s)
 	} else if h.cutOff[s] > cutOffAfter {
@@ -144,8 +146,7 @@ func (h *Hub) tellAll(s *store.Store) {
 	}
 }
 
-func (h *Hub) lose(s *store.Store) {
-	quiet := h.seemsQuiet(s)
+func (h *Hub) lose(s *store.Store, quiet bool) {
 	h.mu.Lock()
 	defer h.mu.Unlock()
 	if f := h.feeds[s]; f != nil && h.inUse(s) {

@@ -14,6 +14,7 @@ import (
 	"github.com/jackc/pgx/v5/pgconn"
 
 	"cleave/internal/base/combine"
+	"cleave/internal/base/contain"
 	"cleave/internal/base/sleep"
 	"cleave/internal/store"
 )
@@ -91,9 +92,10 @@ func (h *Hub) Listen(ctx context.Context, channel string, l Listener) error {
 	h.listeners[channel][l] = false
 	h.mu.Unlock()
 	h.start.Do(func() {
-		go h.merge(h.stores.Context())
-		go h.watch(h.stores.Context())
-		go h.stores.Each(h.stores.Context(), h.follow)
+		life := h.stores.Context()
+		contain.Keep(life, func() { h.merge(life) })
+		contain.Keep(life, func() { h.watch(life) })
+		go h.stores.Each(life, h.follow)
 	})
 	began := time.Now()
 	for pause := 200 * time.Microsecond; !h.admit(channel, l, time.Since(began) < sparePatience); pause = min(2*pause, 50*time.Millisecond) {
@@ -182,11 +184,9 @@ func (h *Hub) inUse(s *store.Store) bool {
 func (h *Hub) watch(ctx context.Context) {
 	const step = store.Lease / 2
 	for ; ctx.Err() == nil; sleep.For(ctx, step) {
-		h.mu.Lock()
 		for _, s := range h.stores.All() {
 			h.watchReach(s, step)
 		}
-		h.mu.Unlock()
 	}
 }
 
@@ -211,10 +211,14 @@ func (h *Hub) follow(ctx context.Context, s *store.Store) {
 		c, f := g.ConnConfig(), &feed{store: s, lost: make(chan struct{}), senders: map[uint32]claim{}, channels: map[string]bool{}, changed: map[string]bool{}}
 		c.OnNotification = func(_ *pgconn.PgConn, n *pgconn.Notification) { h.hear(f, n) }
 		if conn, err := pgx.ConnectConfig(ctx, c); err == nil {
-			h.feed(ctx, s, f, conn)
+			quiet := false
+			contain.Runs(func() { // after a panic, anything may be missing
+				h.feed(ctx, s, f, conn)
+				quiet = h.seemsQuiet(s)
+			})
 			close(f.lost)
 			_ = conn.Close(ctx)
-			h.lose(s)
+			h.lose(s, quiet)
 		}
 		time.Sleep(store.Lease / 10)
 	}

@@ -10,6 +10,8 @@ import (
 	"github.com/jackc/pgx/v5"
 	"github.com/jackc/pgx/v5/pgconn"
 
+	"cleave/internal/base/contain"
+	"cleave/internal/base/crashpoint"
 	"cleave/internal/pg/wire"
 )
 
@@ -97,21 +99,43 @@ func (h *Hub) merge(ctx context.Context) {
 			return
 		case <-h.news:
 		}
-		h.mu.Lock()
-		h.round++
-		began, asked, awaited := time.Now(), h.askFeeds(), h.awaited
-		h.awaited = nil
-		h.mu.Unlock()
-		for limit := time.After(patience); !h.deliverOnceFlushed(asked, began); {
-			select {
-			case <-h.flushed:
-			case <-limit:
-				asked = nil
-			}
+		if !contain.Runs(h.passOn) {
+			h.forsake()
 		}
-		if awaited != nil {
-			close(awaited)
+	}
+}
+
+func (h *Hub) passOn() {
+	began, asked, awaited := h.beginRound()
+	if awaited != nil {
+		defer close(awaited)
+	}
+	crashpoint.Hit("notify/round")
+	for limit := time.After(patience); !h.deliverOnceFlushed(asked, began); {
+		select {
+		case <-h.flushed:
+		case <-limit:
+			asked = nil
 		}
+	}
+}
+
+func (h *Hub) beginRound() (began time.Time, asked []*feed, awaited chan struct{}) {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	h.round++
+	began, asked, awaited = time.Now(), h.askFeeds(), h.awaited
+	h.awaited = nil
+	return began, asked, awaited
+}
+
+// forsake follows a round that has panicked, and may have lost anything.
+func (h *Hub) forsake() {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	h.tellAll(h.stores.First())
+	for _, f := range h.feeds {
+		f.heard = nil
 	}
 }
 

@@ -9,6 +9,7 @@ import (
 
 	"github.com/jackc/pgx/v5/pgconn"
 
+	"cleave/internal/base/contain"
 	"cleave/internal/cross/routine"
 	"cleave/internal/pg/sqlstate"
 	"cleave/internal/pg/wire"
@@ -106,14 +107,14 @@ func (s *Session) readyLater(key standInsOf, ready func(context.Context) error, 
 	if _, begun := shared.bodies.LoadOrStore(pending(key), true); begun {
 		return
 	}
-	go func() {
+	contain.Go(func() {
 		defer shared.bodies.Delete(pending(key))
 		ctx, cancel := context.WithTimeout(shared.Life, time.Minute)
 		defer cancel()
 		for sqlstate.Of(err) == sqlstate.LockNotAvailable {
 			err = ready(ctx)
 		}
-	}()
+	})
 }
 
 // NoteTrigger takes a stand-in's notice. One that no statement expects would be a trigger that has not fired.

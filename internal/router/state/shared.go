@@ -5,6 +5,7 @@ import (
 	"sync"
 
 	"cleave/internal/base/config"
+	"cleave/internal/base/contain"
 	"cleave/internal/commit/xact"
 	"cleave/internal/cross/oidmap"
 	"cleave/internal/move/traffic"
@@ -51,7 +52,7 @@ func NewShared(life context.Context, c *config.Cluster, name string) (*Shared, e
 	r.Hub.HasTriggers = r.ownsNotifyingTable
 	r.Transactions = txn.NewCluster(life, r.Tracker, r.Pools, r.OIDs, r.Token)
 	r.Traffic, r.Versions.Declared = traffic.NewRecorder(), c.RowVersions
-	go r.Traffic.Run(life, r.Stores.First())
+	contain.Keep(life, func() { r.Traffic.Run(life, r.Stores.First()) })
 	return r, nil
 }
 

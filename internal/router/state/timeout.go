@@ -5,6 +5,7 @@ import (
 	"strings"
 	"time"
 
+	"cleave/internal/base/contain"
 	"cleave/internal/pg/sqlstate"
 	"cleave/internal/router/txn"
 	"cleave/internal/sql/analyze"
@@ -69,7 +70,7 @@ func (s *Session) InterruptAfter(limit time.Duration, err *error) (stop func()) 
 	if limit != s.Env.Timeouts.UnlessLonger(s.Env.Timeouts.Statement) {
 		cause = ErrLongTransaction
 	}
-	timer := time.AfterFunc(limit-s.Waited, func() {
+	timer := contain.AfterFunc(limit-s.Waited, func() {
 		defer close(done)
 		s.Tx.Interrupt(cause)
 	})

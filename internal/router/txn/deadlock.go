@@ -7,6 +7,7 @@ import (
 	"strconv"
 	"time"
 
+	"cleave/internal/base/contain"
 	"cleave/internal/base/rpc"
 	"cleave/internal/commit/deadlock"
 	"cleave/internal/pg/wire"
@@ -153,7 +154,17 @@ func (tx *Tx) abortWait(cause error) {
 
 // awaitBackends repeats in other stores the wait that the session is in, which cannot end before this has.
 func (tx *Tx) awaitBackends(held []holding, backends []deadlock.Backend) {
-	var err error
+	err := contain.Call(func() error { return tx.awaitOn(held, backends) })
+	tx.mu.Lock()
+	defer tx.mu.Unlock()
+	if err != nil {
+		tx.abortWait(err)
+	}
+	close(tx.lent)
+	tx.lent = nil
+}
+
+func (tx *Tx) awaitOn(held []holding, backends []deadlock.Backend) (err error) {
 	for _, b := range backends {
 		for _, h := range held {
 			if err == nil && h.resting && h.store == b.Store {
@@ -164,11 +175,5 @@ func (tx *Tx) awaitBackends(held []holding, backends []deadlock.Backend) {
 			}
 		}
 	}
-	tx.mu.Lock()
-	defer tx.mu.Unlock()
-	if err != nil {
-		tx.abortWait(err)
-	}
-	close(tx.lent)
-	tx.lent = nil
+	return err
 }

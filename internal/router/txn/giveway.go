@@ -5,6 +5,7 @@ import (
 	"slices"
 	"sync"
 
+	"cleave/internal/base/contain"
 	"cleave/internal/base/sleep"
 	"cleave/internal/base/timing"
 	"cleave/internal/pg/sqlstate"
@@ -33,17 +34,20 @@ func (tx *Tx) GivingWay(groups []int, run func(maySend func() (bool, error)) err
 	isHeld := func(group int) bool { return !tx.cluster.tracker.Latest().Place(group).Open }
 	var settled sync.Once // by the cancel or by the answer, whichever is first
 	cancelled := false
-	go func() {
-		for sleep.For(running, timing.RescueEvery) {
-			tx.mu.Lock()
-			if running.Err() == nil && slices.ContainsFunc(groups, isHeld) && len(tx.running) == 1 && len(tx.shielded) == 0 &&
-				backendIs(tx.running[0], `wait_event_type = 'Lock'`) {
-				settled.Do(func() { cancelled = true; tx.cancelRunning() })
-				end()
-			}
-			tx.mu.Unlock()
+	look := func() {
+		tx.mu.Lock()
+		defer tx.mu.Unlock()
+		if running.Err() == nil && slices.ContainsFunc(groups, isHeld) && len(tx.running) == 1 && len(tx.shielded) == 0 &&
+			backendIs(tx.running[0], `wait_event_type = 'Lock'`) {
+			settled.Do(func() { cancelled = true; tx.cancelRunning() })
+			end()
 		}
-	}()
+	}
+	contain.Go(func() {
+		for sleep.For(running, timing.RescueEvery) {
+			look()
+		}
+	})
 	stays := func() bool {
 		settled.Do(end)
 		return !cancelled

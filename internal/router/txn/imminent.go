@@ -3,6 +3,7 @@ package txn
 import (
 	"slices"
 
+	"cleave/internal/base/contain"
 	"cleave/internal/store"
 )
 
@@ -30,7 +31,7 @@ func (tx *Tx) MarkAhead(updated []string) {
 	}
 	for at, tables := range wrote {
 		if !tx.cluster.committer.HasMarked(at, tables, decider) {
-			go tx.cluster.committer.Mark(tx.cluster.life, at, tables, decider)
+			contain.Go(func() { tx.cluster.committer.Mark(tx.cluster.life, at, tables, decider) })
 		}
 	}
 }

@@ -8,6 +8,7 @@ import (
 	"sync"
 	"time"
 
+	"cleave/internal/base/contain"
 	"cleave/internal/commit/cut"
 	"cleave/internal/commit/xact"
 	"cleave/internal/pg/auth"
@@ -204,7 +205,7 @@ func (tx *Tx) importFor(p *Participant) ([]wire.Query, error) {
 	}
 	p.imported, p.importing = true, true
 	if im.claimed = append(im.claimed, p.Store); im.timer == nil { // no sooner, or it would hold connections while it waits for its first
-		im.timer = time.AfterFunc(importAheadAfter, func() { tx.importAllAhead(im) })
+		im.timer = contain.AfterFunc(importAheadAfter, func() { tx.importAllAhead(im) })
 	}
 	return queries, nil
 }
@@ -267,8 +268,9 @@ func (tx *Tx) importAllAhead(im *imports) {
 	im.ahead = map[*store.Store]*importAhead{}
 	for _, at := range im.stores {
 		if !slices.Contains(im.claimed, at) {
-			im.ahead[at] = &importAhead{over: make(chan struct{}), began: time.Now()}
-			go tx.importAhead(ctx, im, at, im.ahead[at])
+			ahead := &importAhead{over: make(chan struct{}), began: time.Now()}
+			im.ahead[at] = ahead
+			contain.Go(func() { tx.importAhead(ctx, im, at, ahead) })
 		}
 	}
 	im.noteDone(nil)
@@ -295,7 +297,7 @@ func (tx *Tx) importAhead(ctx context.Context, im *imports, at *store.Store, ahe
 	im.mu.Lock()
 	defer im.mu.Unlock()
 	if err != nil || queries == nil || im.ended {
-		go tx.rollBackAside(conn)
+		tx.rollBackAside(conn)
 		return
 	}
 	ahead.conn = conn
@@ -356,7 +358,7 @@ func (tx *Tx) endImports() {
 	im.leave()
 	for _, ahead := range im.ahead {
 		if ahead.conn != nil {
-			go tx.rollBackAside(ahead.conn)
+			tx.rollBackAside(ahead.conn)
 		}
 	}
 }

@@ -4,11 +4,11 @@ import (
 	"context"
 	"maps"
 	"slices"
-	"sync"
 	"time"
 
 	"github.com/jackc/pgx/v5"
 
+	"cleave/internal/base/contain"
 	"cleave/internal/commit/xact"
 	"cleave/internal/pg/sqlstate"
 	"cleave/internal/store"
@@ -59,7 +59,7 @@ func (c *Cluster) freeHeldUp(down []string, before map[*Tx]uint32) map[*Tx]uint3
 		}
 		tx.mu.Unlock()
 	}
-	var asking sync.WaitGroup
+	var asking contain.Tasks
 	for at, byPID := range waits {
 		asking.Go(func() { freeHeldUpAt(at, down, byPID) })
 	}

@@ -7,6 +7,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"cleave/internal/base/contain"
 	"cleave/internal/base/rpc"
 	"cleave/internal/pg/wire"
 	"cleave/internal/sql/analyze"
@@ -118,7 +119,7 @@ func (tx *Tx) chase() {
 	}
 	tx.chasing = true
 	ctx, waits := tx.ctx, tx.waits
-	time.AfterFunc(cancelEvery, func() {
+	contain.AfterFunc(cancelEvery, func() {
 		tx.mu.Lock()
 		defer tx.mu.Unlock()
 		if tx.ctx == ctx && tx.waits == waits {
@@ -196,9 +197,9 @@ func (tx *Tx) Close() {
 
 // Watch starts to interrupt the transactions that are in a deadlock between stores, or that wait for a store which is down.
 func (c *Cluster) Watch(coordinators *rpc.Client) {
-	go c.watchDeadlocks(coordinators)
-	go c.watchOutages()
-	go c.watchReach()
+	contain.Keep(c.life, func() { c.watchDeadlocks(coordinators) })
+	contain.Keep(c.life, c.watchOutages)
+	contain.Keep(c.life, c.watchReach)
 }
 
 func (c *Cluster) transactions(yield func(*Tx) bool) {

@@ -11,6 +11,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
+	"cleave/internal/base/contain"
 	"cleave/internal/commit/xact"
 	"cleave/internal/pg/sqlstate"
 	"cleave/internal/pg/wire"
@@ -99,9 +100,10 @@ func (tx *Tx) CutUntilSnapshot(p *Participant, tables []string) (confirm func() 
 	closed, verdict := make(chan struct{}), make(chan error, 1)
 	running, end := context.WithCancel(context.Background())
 	db, pid := p.conn.Primary.Pool, p.conn.PID
-	go func() {
-		tried := false
-		verdict <- tx.onCut(firstCutWait*3, p.Store, tables, func(context.Context) (err error) {
+	contain.Go(func() {
+		tried, outcome := false, contain.ErrPanic
+		defer func() { verdict <- outcome }()
+		outcome = tx.onCut(firstCutWait*3, p.Store, tables, func(context.Context) (err error) {
 			if tried {
 				return ErrOutOfOrder
 			}
@@ -112,7 +114,7 @@ func (tx *Tx) CutUntilSnapshot(p *Participant, tables []string) (confirm func() 
 			}
 			return err
 		})
-	}()
+	})
 	select {
 	case <-closed:
 		return func() bool { end(); return <-verdict == nil }, nil

@@ -4,6 +4,7 @@ import (
 	"context"
 	"time"
 
+	"cleave/internal/base/contain"
 	"cleave/internal/store"
 	"cleave/internal/store/pool"
 )
@@ -30,7 +31,7 @@ func (tx *Tx) endReserve(p *Participant) {
 	if conn.Pinned() {
 		tx.rollBack(conn)
 	} else {
-		go tx.rollBackAside(conn)
+		tx.rollBackAside(conn)
 	}
 }
 
@@ -40,8 +41,10 @@ func (tx *Tx) rollBack(conn *pool.Conn) {
 	_, _ = conn.Exec(ctx, rollbackQuery) // a connection that fails this is closed
 }
 
-// rollBackAside gives back a connection that no participant has.
+// rollBackAside starts to give back a connection that no participant has.
 func (tx *Tx) rollBackAside(conn *pool.Conn) {
-	tx.rollBack(conn)
-	tx.GiveBack(conn)
+	contain.Go(func() {
+		defer tx.GiveBack(conn) // which closes one that is still in its transaction
+		tx.rollBack(conn)
+	})
 }

@@ -8,6 +8,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"cleave/internal/base/contain"
 	"cleave/internal/base/timing"
 	"cleave/internal/move/cutover"
 	"cleave/internal/pg/sqlstate"
@@ -183,14 +184,14 @@ func (t *Tracker) rescueFlips(ctx context.Context) {
 			case !known:
 				closed[group] = closure{at: p.Store, since: time.Now(), rescuing: new(atomic.Bool)}
 			case time.Since(c.since) > cutover.Deadline && c.rescuing.CompareAndSwap(false, true):
-				go func() {
+				contain.Go(func() {
 					defer c.rescuing.Store(false)
 					ctx, cancel := context.WithTimeout(ctx, store.HoldLimit)
 					defer cancel()
 					if err := cutover.Rescue(ctx, t.Stores, group); err != nil {
 						slog.Warn("cannot yet settle a stuck flip", "group", group, "error", err)
 					}
-				}()
+				})
 			}
 		}
 		if len(closed) == 0 { // waking is most of what a quiet router costs

@@ -54,8 +54,8 @@ func Follow(ctx context.Context, c *config.Cluster, name string) (*Tracker, erro
 		return nil, err
 	}
 	t.Stores.AllowIdling()
-	go t.loadCatalogs(ctx)
-	go t.rescueFlips(ctx)
+	contain.Keep(ctx, func() { t.loadCatalogs(ctx) })
+	contain.Keep(ctx, func() { t.rescueFlips(ctx) })
 	go t.Stores.Each(ctx, t.noteMembership)
 	return t, nil
 }
