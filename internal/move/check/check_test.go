@@ -67,6 +67,7 @@ func TestSchemaFindings(t *testing.T) {
 	}, subjects(&clean, check.Costs))
 	assert.EqualValues(t, 5000, clean.Estimate.Rows)
 	assert.Greater(t, clean.Estimate.DiskBytes, int64(5000*30))
+	assert.InDelta(t, 10.2, clean.Estimate.MaxSeconds, 0.01, "one key crosses the border")
 
 	tangled, passed := run(t, c, "tangled")
 	assert.False(t, passed)

@@ -1,5 +1,4 @@
 #!/usr/bin/python3
-# Expected to fail.
 """An external store has an asynchronous standby for its failover, and a read replica that streams from that standby. Once the replica is listed under
 read_replicas, `cleave check` says that the store has no standby, and lets a group move there, where a failover can lose halves of transactions.
 CONTROL=1 has the replica stream from the primary.
