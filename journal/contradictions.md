@@ -29,3 +29,15 @@ A model found twelve more. Those on a missing coordinator, materialized views, d
 | A read on a standby kept no lock for its transaction. | The system. Only a whole transaction goes there. |
 | `lock_timeout`, `pg_settings`, a lost cancel, the time for unlogged tables, and P5 with one node lost | Not settled. They are among the README's known issues. |
 | The design allows one difference, and the guarantees list four. | Not settled. Only `xmin` after a flip has [a proof that was checked](second-reading.md). |
+
+## At d156896f
+
+A model found twelve, and 29 places where the manual had become weaker. Where the design makes the promise, the manual makes it again, and what breaks it is a known issue.
+
+| The contradiction | Settled by |
+| --- | --- |
+| `check` finds what cannot be kept, or misses some. P5 holds with one node lost, or ends on busy machines and slow disks. | The promise stands. The misses are known issues. |
+| The design allows one difference, and the guarantees listed four. | One is allowed. The others are things that one PostgreSQL leaves open too, or that describe a server. |
+| Notifications come in the order of commits, `23505` comes at the `INSERT`, and a `LOCK` from a row is refused. | The promises stand, with a known issue each. |
+| Applications are unmodified, or need a retry loop. | A move alone needs none. A fault does. |
+| What a client notices of a flip; the causes of `40001`; when the old copy refuses direct reads; how long a router drains; when a move can be reversed | The text. |

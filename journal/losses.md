@@ -31,4 +31,5 @@ They are in no log, so no standby has a row of theirs, and PostgreSQL empties th
 
 A commit is acknowledged once two of three disks have it. If those two are lost, nothing in the store knows of it, so the store stops: that is the refusal. `--trust-disk` overrides it, and [another store then keeps its half](bugs/trusted-disk-leaves-half-a-commit.md).
 That half has been committed, read and built upon, so it cannot be taken back. To redo the lost one, every store would have to keep the others' changes. A [restore](recovery.md) gives a whole state.
+Nor can the halves be listed: only a decider records a commit, and a participant's log is all that knows its part. So the trusted node keeps a file, which `status` reports until an operator deletes it. A store of one that grows has lost nothing, and gets none.
 An external store's lossy failover is the same loss, and `cleave check` blocks a move to a store that is set up for one.

@@ -46,8 +46,19 @@ A view that is older than the trade would be dumped with the wrong name, so a st
 A node looks at the slots once a second, and cannot tell who has moved one in between. From 17 that can only be SQL, a router, or a reader that has set `cleave.routed` on purpose. On 15 and 16 it may be a direct replication connection,
 so a direct poller's slot is still lost there, as it is on PostgreSQL itself.
 
-**A slot with `two_phase` is still lost.** A copy of a slot lacks that flag. A reader can set it again only from where it then starts, and would get an earlier `PREPARE` a second time, which stops a subscriber.
-A copy without it would never commit what the subscriber has prepared. Only 18 can alter a slot, and it too begins at the present position.
+## Slots with two_phase
+
+A copy of a slot lacks that flag. A reader gets a `PREPARE` that is older than the flag only with its commit. So a flag that is set too late sends one twice, which stops a subscriber, and one that is set too early never sends it.
+This was first thought to have no fix, since a reader sets the flag only where it starts. But the new primary can be that reader, before it moves the copy on.
+
+| Option | Verdict |
+| --- | --- |
+| Refuse such slots | They work until a failover, and a reader can ask for the flag by SQL that no router sees. |
+| `ALTER_REPLICATION_SLOT` | Only 18 has it, and it takes no position. |
+| Write the slot's file | PostgreSQL reads it only when it starts. |
+| **Move the copy to the flag's position, peek with `two_phase`, and move it on** | Chosen. It is the same from 15 to 18. |
+
+The position is the later of the slot's own and its `restart_lsn`, which no open transaction precedes. The keepers stay behind it. Only `pgoutput` has that option, so another plugin's slot is still lost.
 
 ## The roles of an external store's standbys
 

@@ -54,10 +54,35 @@ A planner support function now refuses a call in that place. An aggregate on `se
 An outside test then passed the domain in three ways: a snapshot older than the sequence, an OID stored before its sequence was made, and `ALTER TYPE` under a view's constant.
 So the guard asks the catalog's caches, which no snapshot hides, refuses an OID that names nothing, and nobody has `USAGE` on the domain.
 
-Left: an aggregate that is older than the guard, and a fast-path call in text before the first move.
+An aggregate that is older than the guard blocks a move. The fast path in text is guarded from the first move, or from the start or the next group if the role has a member.
+Left: a role that joins it later can stop writes until then. No second copy exists yet, so it can lose none.
+
+## Roles that change names
+
+Nothing fires for a direct change to roles, and a connection takes a role by name.
+
+| Option | Verdict |
+| --- | --- |
+| Ask the first store in every transaction | Every store's work would depend on it. |
+| A digest of the roles in its lease | It shortens the 5 s, and does not end them. |
+| **Ask when a statement takes a role, and have each connection compare the OID** | Chosen. A later store is asked once for each version of the role's row. |
+
+The first version let a role pass if a store's lease had lapsed, or it took 2 s. The test failed at once on starved cores. It now waits until the store counts as down.
+Left: `SET LOCAL ROLE` in a store that comes back within that very transaction, and code that takes a role and uses it in one statement. Either still needs membership of the role that it gets.
+
+## Cleave's locks
+
+A role with no privilege held the gate, the lock of DDL and a group's fence, through a router. Reads across stores, DDL and that group's writes waited until its session ended.
+
+| Option | Verdict |
+| --- | --- |
+| Secret keys | Every role reads them in `pg_locks`. |
+| Revoke the advisory functions, or refuse cleave's keys | Applications need the functions, and a key can be computed. |
+| Locks on private tables | `PREPARE` and `CREATE RULE` lock a table before they check a privilege. |
+| End such a session | It connects again, or takes the lock shared, as every writer does. |
+
+The third is also how that role stalls any table of one PostgreSQL, which the test shows beside each case. So cleave gives it nothing new, and no fix exists above PostgreSQL. `status` names the session.
 
 ## Still open
 
-- **A role can hold one of cleave's locks.** They are advisory, and PostgreSQL has no privilege for one key. Not tried.
 - **Without a superuser, a direct client's DDL passes a group's role.** Only an event trigger runs before its commit, and only a superuser may make one.
-- **Roles that swap names directly keep each other's rights in other stores for up to 5 s**, under `SET ROLE`, and their logins get `28P01` there. It lasted 3 s when tried. Nothing fires for a change to roles, so a router would have to ask the first store in every transaction. That was not built.

@@ -1,8 +1,8 @@
-# Check misses other temporary relations
+# Check missed other temporary relations
 
-- **Found by:** An outside test of this release's fixes, run by a model.
-- **How it showed:** Six more kinds passed, and got `0A000` after the flip.
-- **Cause:** [The fix](check-passes-a-staging-table.md) knows a view that names the group, and `LIKE`. Routers do not analyse a temporary relation's defaults or functions, nor record DDL in `DO`.
-- **Fix:** **Still open,** for lack of time. The test is expected to fail.
+- **Found by:** An outside test, run by a model.
+- **Showed as:** Six more kinds passed, and got `0A000` after the flip.
+- **Cause:** [The first fix](check-passes-a-staging-table.md) read the statement, and knew only a view and `LIKE`.
+- **Fix:** A router asks `pg_depend` what the session's temporary relations use, and records the statement that has added to that.
+- **Cost:** One more query in the pipeline that lists a session's temporary relations. What an earlier release has recorded of them no longer counts.
 - **Test:** `operator/check-misses-other-temporary-relations.py`.
-- **Cost:** None.
