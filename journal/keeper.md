@@ -16,6 +16,16 @@ Three other ways to change the keeper alone were closed with it:
 - A keeper that lacked a store for a moment, as after any failover, was left at once for another that had it. It now gets the 300 ms that it had only against a router's own queue.
 - A lock's report went to whichever coordinator answered.
 
-A router's own open orders end with its connection. So while nobody else misses the keeper, that is kept for eight pings, and for up to four seconds if the router itself wakes late.
+## On starved cores
 
-**What is left.** Open tickets still fail if the keeper itself is silent to all for 0.4-0.8 s, when it comes back, and beside a router that is cut off from every coordinator.
+Thirty to 36 routers, four stores of three nodes and their clients shared six cores, at 250-300 orders a second through a whole split. A build that logged why each ticket was passed ran once after each change.
+
+| After | Failed | Why |
+| --- | --- | --- |
+| The witnesses | 24, 76 | No coordinator was lost. The keeper's *lease* was late at the start of a flip, so it said that it did not reach that store, and routers left it. |
+| A late lease is no cut while the primary answers a ping | 0, 68 | The keeper was silent for 0.4 s to six routers and its witness at once. Later three routers acted on one old answer. |
+
+So a coordinator now gets eight pings from everyone, which is what P5 had allowed only to a router that woke late. Such a router waits for up to forty, unless a witness misses the keeper too.
+It takes four answers in a row to leave the keeper for want of a store, and a starved keeper gives its own pings twice as long.
+
+**What is left.** Open tickets still fail if the keeper is silent to all for 0.8 s, when it comes back, and beside a router that is cut off from every coordinator.

@@ -32,9 +32,10 @@ type Coordinator struct {
 	// HeldUp, if it is set before Run, says whether something waits for a lock in a way that no store shows.
 	HeldUp func(context.Context) bool
 
-	stores  *store.Set
-	rosters store.ByStore[roster]
-	peers   []string // all coordinators' names
+	stores   *store.Set
+	rosters  store.ByStore[roster]
+	contacts store.ByStore[store.Contact]
+	peers    []string // all coordinators' names
 }
 
 // New returns a coordinator that has not started.
@@ -98,7 +99,7 @@ func (c *Coordinator) tend(ctx context.Context, s *store.Store) {
 
 func (c *Coordinator) reaches(name string) bool {
 	s, err := c.stores.Get(name)
-	return err == nil && s.Up() != nil
+	return err == nil && c.contacts.Of(s).Holds(s)
 }
 
 // repeat runs a step on the store's primary until ctx ends, and logs the first of each run of failures.

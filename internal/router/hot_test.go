@@ -391,6 +391,20 @@ func TestBatchSurvivesItsCoordinator(t *testing.T) {
 	}
 }
 
+func TestAPanicInTheQueueOrABatchEndsNoProcess(t *testing.T) {
+	h := startHotShop(t)
+	pid := h.Dev.PID("coordinator-1")
+	for _, point := range []string{"hot/asked", "hot/executed", "hot/decided", "hot/prepared"} { // each needs the queue to be at work again
+		h.Arm(point, clustertest.Panic).Wait()
+		sold, err := buy(t.Context(), h.Connect(0), 1, 1, 0)
+		require.True(t, sold || sqlstate.Of(err) == sqlstate.Retry, "%s: %v", point, err)
+		require.Zero(t, h.count(`SELECT (SELECT count(*) FROM orders) - (SELECT count(*) FROM reservations)`), point)
+		require.Equal(t, 1_000_000_200, h.count(`SELECT (SELECT sum(available) FROM stock) + (SELECT sum(n) FROM reservations)`), point)
+	}
+	require.Eventually(t, func() bool { sold, _ := buy(t.Context(), h.Connect(0), 1, 1, 0); return sold }, time.Minute, 100*time.Millisecond)
+	require.Equal(t, pid, h.Dev.PID("coordinator-1"))
+}
+
 func TestDeferringSeesTheTransactionsOwnWrites(t *testing.T) {
 	h := startHotShop(t)
 	conn := h.Connect(0)

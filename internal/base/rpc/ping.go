@@ -39,7 +39,7 @@ func countSilence(silence *atomic.Int32, most int32, beat func() (late, goOn boo
 	return true
 }
 
-// ping closes the connection if the coordinator falls silent. Open orders fail with it, so that takes longer while no other misses it too.
+// ping closes the connection if the coordinator falls silent. Open orders fail with it, so a starved router waits longer if it may be there.
 func (p *Peer) ping(ctx context.Context) {
 	defer p.close()
 	var asked []string
@@ -47,35 +47,29 @@ func (p *Peer) ping(ctx context.Context) {
 		asked = append(asked, coordinatorMark+coordinator.Name)
 	}
 	others := []byte(strings.Join(asked, "\n") + "\n")
-	send := func() (late, goOn bool) {
-		p.send(kindPing, 0, others, []byte(strings.Join(p.of.stores(), "\n")))
-		return beat(ctx)
-	}
-	for countSilence(&p.unanswered, timing.MostUnanswered, send) {
-		p.silent.Store(true)
-		if p.staysSilent(send) {
+	for onTime := 0; ; {
+		n := p.unanswered.Add(1)
+		if n == 1 {
+			onTime = 0
+		}
+		if p.silent.Store(n > timing.MostUnanswered); n > timing.MostUnanswered && (onTime >= timing.MostUnanswered || n > mostStarved || !p.mayBeThere()) {
 			return
 		}
-	}
-}
-
-func (p *Peer) staysSilent(send func() (late, goOn bool)) bool {
-	alone := len(p.of.Peers()) < 2 // so this may be the loss of one node, which P5 covers on a busy machine too
-	for left := (timing.MostUnconfirmed - timing.MostUnanswered) * starvedPings; p.unanswered.Load() > timing.MostUnanswered; {
-		if _, denied := p.of.witness(p.index); denied || left <= 0 {
-			return true
-		}
-		late, goOn := send()
+		p.send(kindPing, 0, others, []byte(strings.Join(p.of.stores(), "\n")))
+		late, goOn := beat(ctx)
 		if !goOn {
-			return true
-		}
-		if left--; !late || alone {
-			left -= starvedPings - 1
+			return
+		} else if !late {
+			onTime++
 		}
 	}
-	p.silent.Store(false)
-	return false
 }
 
-// starvedPings that are late count as one while the coordinator is most likely there.
-const starvedPings = 8
+// mostStarved bounds the pings of a router that wakes late for them.
+const mostStarved = 5 * timing.MostUnanswered
+
+// mayBeThere says whether another coordinator hears a silent one, or is silent too. Neither is the loss of one node.
+func (p *Peer) mayBeThere() bool {
+	_, denied := p.of.witness(p.index)
+	return !denied && len(p.of.Peers()) > 1
+}

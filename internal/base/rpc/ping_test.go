@@ -9,8 +9,8 @@ import (
 	"cleave/internal/base/timing"
 )
 
-func TestOnlyARouterThatWakesLateWaitsLongerForAnAnswer(t *testing.T) {
-	const onTime, allLate = timing.MostUnanswered, timing.MostUnanswered * timing.LatePings
+func TestOnlyAProcessThatWakesLateWaitsLongerForAnAnswer(t *testing.T) {
+	const onTime, allLate = timing.RouterSilence, timing.RouterSilence * timing.LatePings
 	for name, c := range map[string]struct{ late, answered, pings int }{ // the first two count pings from the start
 		"on time":                      {0, 0, onTime},
 		"always late":                  {100, 0, allLate},
@@ -20,7 +20,7 @@ func TestOnlyARouterThatWakesLateWaitsLongerForAnAnswer(t *testing.T) {
 	} {
 		var unanswered atomic.Int32
 		sent := 0
-		countSilence(&unanswered, timing.MostUnanswered, func() (late, goOn bool) {
+		countSilence(&unanswered, timing.RouterSilence, func() (late, goOn bool) {
 			if sent++; sent <= c.answered {
 				unanswered.Store(0)
 			}

@@ -63,13 +63,11 @@ const (
 const (
 	// PingEvery is the pace of a router's pings.
 	PingEvery = 100 * time.Millisecond
-	// MostUnanswered is how many it sends in vain, if another coordinator misses that one too.
-	MostUnanswered = 4
-	// MostUnconfirmed takes its place while none does. The router then connects anew, if need be through another.
-	MostUnconfirmed = 8
+	// MostUnanswered is how many it sends in vain. It then connects anew, and takes the next coordinator if no other hears that one.
+	MostUnanswered = 8
 	// RouterSilence is for how many a coordinator waits in vain, before it ends what a router has in its queue.
 	RouterSilence = 8
-	// LatePings count as one for a process that is short of CPU.
+	// LatePings count as one for a coordinator that is short of CPU.
 	LatePings = 2
 )
 

@@ -32,8 +32,7 @@ func TestTimersLeaveSlackUnderThePromise(t *testing.T) {
 		"a primary shuts down":                failover(ResignLimit, ResignLimit),
 		"a router has a transaction open":     2*WatchEvery + SilenceLimit,
 		"a router has a participant prepared": 2*WatchEvery + max(SilenceLimit, DoubtAfter) + WatchEvery,
-		"a coordinator falls silent":          (2 + MostUnanswered*LatePings) * PingEvery,
-		"the only coordinator falls silent":   (1 + MostUnconfirmed) * PingEvery,
+		"a coordinator falls silent":          (2 + MostUnanswered) * PingEvery,
 		"a router falls silent with a ticket": (1 + RouterSilence) * PingEvery,
 	} {
 		t.Logf("%s: %v, and %v at the end of a flip", loss, stall, flip+stall)

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"sync"
 
+	"cleave/internal/base/contain"
 	"cleave/internal/base/crashpoint"
 	"cleave/internal/commit/xact"
 	"cleave/internal/pg/sqlstate"
@@ -108,7 +109,7 @@ func (r *run) finishBranches(p *place, decided bool) (wait func()) {
 			for _, earlier := range shares {
 				<-earlier.finished
 			}
-			r.finishIn(at, branches)
+			r.guard(func() { r.finishIn(at, branches) })
 		})
 	}
 	return all.Wait
@@ -126,7 +127,7 @@ func (r *run) finishIn(at *store.Store, branches []*branch) {
 				<-earlier.finished
 			}
 			b.seen = nil
-			if err := b.commit(ctx, g, r.decider.at); err != nil {
+			if err := contain.Call(func() error { return b.commit(ctx, g, r.decider.at) }); err != nil {
 				slog.Debug("cannot finish a member's branch", "store", at.Name, "error", err)
 			}
 		})

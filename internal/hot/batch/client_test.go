@@ -21,7 +21,7 @@ func (f *frozen) Call(_ context.Context, _ string, request []byte) ([]byte, erro
 
 func (f *frozen) Tell(_ string, request []byte) { f.messages = append(f.messages, request) }
 
-func (*frozen) Reaches(...int) bool { return true }
+func (*frozen) HasLost(int) bool { return false }
 
 func TestARequestThatItsEndOvertakesIsGrantedToNobody(t *testing.T) {
 	var coordinator frozen

@@ -41,7 +41,7 @@ func (s *Service) drawHidden(commits []*call, sequences []string) *hiddenIDs {
 			}
 		}
 	}
-	ids.wait = s.draw(ids.draws, false, sequences != nil)
+	ids.wait = s.draw(ids.draws, drawFor{patient: sequences != nil})
 	return ids
 }
 

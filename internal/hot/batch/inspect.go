@@ -105,7 +105,7 @@ func (insp *inspector) look(some map[string]queue.Trace, patient bool) {
 		for _, more := range all {
 			maps.Copy(traces, more)
 		}
-		insp.report(traces, nil)
+		insp.guard(func() { insp.report(traces, nil) })
 	})
 }
 

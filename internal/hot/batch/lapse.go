@@ -6,6 +6,7 @@ import (
 	"sync"
 	"time"
 
+	"cleave/internal/base/contain"
 	"cleave/internal/base/sleep"
 	"cleave/internal/hot/queue"
 	"cleave/internal/store"
@@ -16,6 +17,8 @@ import (
 
 // lapse is when a store's last grant was first found to have run out.
 type lapse struct {
+	contact store.Contact
+
 	mu    sync.Mutex
 	grant *store.Grant
 	since time.Time
@@ -24,7 +27,7 @@ type lapse struct {
 func (c *Client) hasLost(index int) bool {
 	at := c.own.Stores.At(index)
 	g, l := at.Want(), c.lapses.Of(at)
-	if g.Valid() {
+	if l.contact.Holds(at) {
 		return false
 	}
 	l.mu.Lock()
@@ -39,14 +42,15 @@ func (c *Client) hasLost(index int) bool {
 func (c *Client) watchHolder(t *Txn, stores []int) {
 	ctx, stop := context.WithCancel(c.own.Stores.Context())
 	t.watches = append(t.watches, stop)
-	go func(holder Txn) {
+	holder := Txn{id: t.id, at: t.at}
+	contain.Go(func() {
 		for sleep.For(ctx, reachEvery) {
 			if slices.ContainsFunc(stores, c.hasLost) {
 				holder.End()
 				return
 			}
 		}
-	}(Txn{id: t.id, at: t.at})
+	})
 }
 
 const renewalEvery = 200 * time.Millisecond
@@ -58,13 +62,14 @@ func (c *Client) KeepRenewing(t *Txn, want queue.Want, stores []int, activity fu
 	}
 	ctx, stop := context.WithCancel(c.own.Stores.Context())
 	t.watches, t.renews = append(t.watches, stop), true
-	go func(id queue.ID, at endpoint) {
+	id, at := t.id, t.at
+	contain.Go(func() {
 		for sleep.For(ctx, renewalEvery) {
 			if goesOn, blocked := activity(); (goesOn || blocked) && !slices.ContainsFunc(stores, c.hasLost) {
 				at.Tell(method, encode(&Request{Txn: id, Renewal: &Renewal{Blocked: blocked}}))
 			}
 		}
-	}(t.id, t.at)
+	})
 }
 
 // reset leaves only how long the transaction has had its rows.

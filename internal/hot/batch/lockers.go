@@ -68,12 +68,12 @@ func (s *Service) takeReport(now time.Time, c *call) {
 			ends = append(ends, s.runs[b].ended)
 		}
 	}
-	go func() {
+	s.start(func() {
 		for _, end := range ends {
 			<-end
 		}
 		close(c.done)
-	}()
+	})
 }
 
 func (s *Service) overtake(now time.Time, l Locked) []*queue.Batch {

@@ -17,12 +17,13 @@ import (
 func (s *Service) pin(c *call, a queue.Answer) {
 	var locking sync.WaitGroup
 	for insp, rows := range s.byInspector(a.Awaited, a.Traces) {
-		locking.Go(func() { insp.report(rows, func(conn *pool.Conn) { go s.keepPin(a.ID, conn) }) })
+		keep := func(conn *pool.Conn) { s.start(func() { s.keepPin(a.ID, conn) }) }
+		locking.Go(func() { s.guard(func() { insp.report(rows, keep) }) })
 	}
-	go func() {
+	s.start(func() {
 		locking.Wait()
 		close(c.done)
-	}()
+	})
 }
 
 func (s *Service) keepPin(id queue.ID, conn *pool.Conn) {

@@ -7,8 +7,8 @@ import (
 	"slices"
 
 	"github.com/jackc/pgx/v5/pgconn"
-	"golang.org/x/sync/errgroup"
 
+	"cleave/internal/base/contain"
 	"cleave/internal/hot/shape"
 	"cleave/internal/pg/sqlstate"
 	"cleave/internal/pg/wire"
@@ -90,7 +90,7 @@ func (r *run) confirmReads(pipelines []*rereading) error {
 	r.decider.updateRows()
 	ctx, cancel := context.WithTimeout(r.Stores.Context(), checkWait)
 	defer cancel()
-	var all errgroup.Group
+	var all contain.Group
 	for _, p := range pipelines {
 		all.Go(func() error { return p.confirm(ctx, r) })
 	}

@@ -9,12 +9,12 @@ import (
 	"cleave/internal/commit/xact"
 )
 
-// A router gives up on a coordinator that has been silent for half a second, and asks the decider how its commits have ended. But what their
+// A router gives up on a coordinator that has been silent for most of a second, and asks the decider how its commits have ended. But what their
 // updates returned is known to that coordinator alone, which may only have been short of processor time. So it keeps those outcomes for a while.
 
 const (
 	recallMethod = "hot/recall/1"
-	recallWait   = 800 * time.Millisecond // which the silence and a flip leave of a client's 2 s
+	recallWait   = 800 * time.Millisecond // which the silence leaves of a client's 2 s
 )
 
 // kept is the outcomes of one commit.

@@ -109,7 +109,7 @@ func TestWhichLocksPassATicket(t *testing.T) {
 
 // fixedEndpoint gives each call the same outcome.
 type fixedEndpoint struct {
-	*Service
+	*Keeper
 	reply Reply
 	err   error
 }

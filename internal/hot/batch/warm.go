@@ -4,11 +4,11 @@ import (
 	"context"
 	"log/slog"
 	"math"
-	"sync"
 	"time"
 
 	"github.com/jackc/pgx/v5/pgxpool"
 
+	"cleave/internal/base/contain"
 	"cleave/internal/base/sleep"
 	"cleave/internal/commit/xact"
 	"cleave/internal/hot/shape"
@@ -50,7 +50,7 @@ func (s *Service) expect(_ context.Context, request []byte) ([]byte, error) {
 	}
 	at, err := s.Stores.Get(e.Store)
 	if c := (&call{Request: Request{Origin: e.Origin, Bodies: map[Ref][]byte{e.Origin: e.Body}}}); err == nil && s.resolve(c) {
-		go WarmOwn(at, warmOwnConns, warmOwnConns)
+		contain.Go(func() { WarmOwn(at, warmOwnConns, warmOwnConns) })
 		s.warm(at, c.origin, e.Tables)
 	}
 	return nil, err
@@ -96,7 +96,7 @@ func WarmOwn(at *store.Store, n, watchers int) {
 	if err != nil {
 		return
 	}
-	var all sync.WaitGroup // at once, so that each takes another, and none is kept from other work for long
+	var all contain.Tasks // at once, so that each takes another, and none is kept from other work for long
 	for i := range n {
 		all.Go(func() { warmOne(ctx, db, i < watchers) })
 	}
@@ -110,7 +110,7 @@ func GrowOwn(ctx context.Context, at *store.Store, n int) {
 	db, err := at.Pool(ctx)
 	for i := 0; err == nil && i < n && int(db.Stat().TotalConns()) < n && ctx.Err() == nil; i++ {
 		idle := db.AcquireAllIdle(ctx) // or the pool would lend one of those
-		time.AfterFunc(time.Millisecond, func() {
+		contain.AfterFunc(time.Millisecond, func() {
 			for _, conn := range idle {
 				conn.Release()
 			}

@@ -9,8 +9,7 @@ import (
 	"sync"
 	"time"
 
-	"golang.org/x/sync/errgroup"
-
+	"cleave/internal/base/contain"
 	"cleave/internal/base/sleep"
 	"cleave/internal/hot/queue"
 	"cleave/internal/hot/shape"
@@ -113,7 +112,8 @@ func (w *watch) await(feeds []Feed) {
 		covers := w.set.relations >= relations && w.set.catalog >= catalog && asked.Sub(w.set.at) < watchLife
 		if age := time.Since(w.began); w.setting == nil && (age > renewEvery || w.lax && age > retryAfter || !w.lax && !covers) {
 			w.began, w.setting = time.Now(), make(chan struct{})
-			go w.attempt(slices.Clone(w.wanted), w.wanted[w.set.relations:], coverage{len(w.wanted), max(catalog, w.set.catalog), w.began})
+			all, fresh, next := slices.Clone(w.wanted), w.wanted[w.set.relations:], coverage{len(w.wanted), max(catalog, w.set.catalog), w.began}
+			w.start(func() { w.attempt(all, fresh, next) })
 		}
 		if covers || w.lax {
 			return
@@ -159,7 +159,7 @@ func (w *watch) establish(relations, fresh []string) error {
 	if err != nil {
 		return err
 	}
-	var both errgroup.Group
+	var both contain.Group
 	both.Go(func() error { return watchInserts(ctx, g, relations, fresh) })
 	both.Go(func() error {
 		if err := w.Committer.MarkQueued(ctx, at, g, w.table); err != nil {

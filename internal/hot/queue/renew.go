@@ -24,6 +24,9 @@ func (q *Queue) Renew(now time.Time, id ID, blocked bool) {
 	t.renew(now)
 }
 
+// Knows is false once a transaction has ended.
+func (q *Queue) Knows(id ID) bool { return q.txns[id] != nil }
+
 func (t *txn) waits() bool { return t.Want != nothing && t.batch == nil }
 
 func (t *txn) renew(now time.Time) {

@@ -4,6 +4,7 @@ import (
 	"sync"
 	"time"
 
+	"cleave/internal/base/contain"
 	"cleave/internal/hot/batch"
 	"cleave/internal/pg/auth"
 	"cleave/internal/router/versions"
@@ -19,11 +20,12 @@ func (d *Deferral) ReadyForFlip(place view.Place) {
 	}
 	follower, err := d.Stores.Get(place.Peer)
 	if err == nil && d.Pools.Reserve(place.Store, follower, d.Login) && follower.Index > 0 {
-		go func(h *HotRows, stamp uint64) {
+		h, stamp := d.hot, d.Tx.SchemaStamp()
+		contain.Go(func() {
 			if follower.Stagger(h.Life) {
 				_, _ = h.OIDs.Get(h.Life, follower, stamp) // the first use would try again
 			}
-		}(d.hot, d.Tx.SchemaStamp())
+		})
 	}
 }
 
@@ -72,7 +74,7 @@ func (h *HotRows) foreseeFlip(group int) {
 	}
 	for _, rel := range v.Catalog.Relations {
 		if rel.Group == group && h.heat.HasDeferredWrites(rel.Qualified) && h.foreseeDefinition(rel, follower) && h.Versions.Has(place.Store, rel, versions.Batched) {
-			go h.Versions.Claim(h.Life, follower, rel, versions.Batched) //nolint:errcheck // its use would try again
+			contain.Go(func() { _, _ = h.Versions.Claim(h.Life, follower, rel, versions.Batched) }) // its use would try again
 		}
 	}
 }
@@ -84,7 +86,7 @@ const mostOwn = 96
 func (h *HotRows) warmOwn(stores ...*store.Store) {
 	for _, at := range stores {
 		if g, n := at.Want(), min(h.crowd+h.pipelines, max(mostOwn/at.Peers(), 1)); !g.Valid() || int(g.Pool.Stat().TotalConns()) < n {
-			go batch.GrowOwn(h.Life, at, n)
+			contain.Go(func() { batch.GrowOwn(h.Life, at, n) })
 		}
 	}
 }

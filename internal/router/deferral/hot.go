@@ -11,6 +11,7 @@ import (
 
 	lru "github.com/hashicorp/golang-lru/v2"
 
+	"cleave/internal/base/contain"
 	"cleave/internal/base/rpc"
 	"cleave/internal/hot"
 	"cleave/internal/hot/batch"
@@ -40,7 +41,7 @@ type HotRows struct {
 	writings        writings
 	foresight       foresight
 	backlog         hot.Backlog
-	service         *batch.Service // a coordinator's queue, or a router's for when no coordinator answers
+	service         *batch.Keeper // a coordinator's queue, or a router's for when no coordinator answers
 	queue           *batch.Client
 	habits          *lru.Cache[string, *hot.Habit] // by a statement's shape, so that they outlast a catalog
 	tables          *lru.Cache[tableKey, *definition]
@@ -76,7 +77,7 @@ func NewHotRows(r *state.Shared, pools *pool.Pools, coordinators *rpc.Client) *H
 	seeded := func(v *view.View) []*store.Store {
 		return slices.Compact(append([]*store.Store{h.Stores.First()}, v.Seeded...))
 	}
-	h.service = batch.NewService(batch.Cluster{
+	h.service = batch.NewKeeper(batch.Cluster{
 		Stores: h.Stores, Committer: committer, Barrier: barrier, Pools: pools, Token: h.Token, Reread: h.reread, Ceilings: h.Transactions,
 		Using: func(at *store.Store, login auth.Login) { h.readyForFlips(pools, at, login) },
 		Picture: func() batch.Picture {
@@ -121,6 +122,6 @@ const maxShapes = 4096
 
 // Share exchanges news of hot tables and pauses with the other routers, until the router is closed.
 func (h *HotRows) Share(coordinators *rpc.Client) {
-	go h.heat.Share(h.Life, coordinators)
-	go h.pause.Share(h.Life, coordinators)
+	contain.Keep(h.Life, func() { h.heat.Share(h.Life, coordinators) })
+	contain.Keep(h.Life, func() { h.pause.Share(h.Life, coordinators) })
 }

@@ -8,6 +8,7 @@ import (
 	"strings"
 	"time"
 
+	"cleave/internal/base/contain"
 	"cleave/internal/base/sleep"
 	"cleave/internal/hot"
 	"cleave/internal/hot/batch"
@@ -44,7 +45,8 @@ func (d *Deferral) declareInterest(item *deferred) {
 	}
 	ctx, end := context.WithCancel(context.Background())
 	d.interests = append(d.interests, end)
-	go func(rows []string, low string, at []int) {
+	rows, low, at := rowsOf(item), runsLow(item.table.Table), []int{item.at.Index}
+	contain.Go(func() {
 		for !d.hot.heat.HasDeferredWrites(low) {
 			if !sleep.For(ctx, interestEvery) {
 				return
@@ -57,7 +59,7 @@ func (d *Deferral) declareInterest(item *deferred) {
 			d.hot.queue.KeepRenewing(&t, r.Want, at, d.Tx.Activity(d.hot.isJammed))
 			<-ctx.Done()
 		}
-	}(rowsOf(item), runsLow(item.table.Table), []int{item.at.Index})
+	})
 }
 
 func (d *Deferral) endInterests() {

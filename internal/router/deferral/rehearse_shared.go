@@ -79,6 +79,9 @@ func (d *Deferral) runSharedJointly(at *store.Store, joint *shape.Joint, queries
 		if me.err == nil && d.keeper.NoteDefaults(me.defaults) {
 			continue
 		}
+		if txn.IsLost(me.err) && d.Tx.PauseSince(start) && at.AwaitUnlessDown(d.Tx.Context()) == nil { // as a holder it would wait for the next primary too
+			continue
+		}
 		d.use.kept = me.err == nil && me.shows != nil && d.hot.Transactions.KeepDraws(at, me.seen.Run, me.shows, me.under && !d.Off.Has(shortcut.Ceilings))
 		if sqlstate.Of(me.err) != sqlstate.LockNotAvailable && !wire.IsStalePlan(me.err) || !d.mayOutwait(start) {
 			return me

@@ -4,6 +4,7 @@ import (
 	"context"
 	"time"
 
+	"cleave/internal/base/contain"
 	"cleave/internal/hot"
 	"cleave/internal/hot/batch"
 	"cleave/internal/hot/shape"
@@ -30,7 +31,7 @@ func (d *Deferral) Seated(sessions int) {
 	}
 	login, settings := d.Login, d.Settings
 	for _, at := range v.Owners {
-		go func() {
+		contain.Go(func() {
 			busiest, _ := h.library.Busiest(shape.Edition{Store: at.Name, Schema: v.Catalog.Schema}) // or the store stays cold
 			var tables []*catalog.Relation
 			var names []string
@@ -44,15 +45,16 @@ func (d *Deferral) Seated(sessions int) {
 			}
 			h.shareClock(at)
 			h.queue.Expect(at, origin, names)
-			go h.Pools.WarmUntilWanted(h.Life, at, login, settings, h.pipelines+h.crowd, func(conn *pool.Conn) {
+			open := func(conn *pool.Conn) {
 				_, _ = conn.Exec(h.Life, wire.Text(beginRehearsals, v.Epochs), batch.OpenTables(names))
 				_, _ = h.describeOn(conn, v, "SELECT 1", nil)
-			})
+			}
+			contain.Go(func() { h.Pools.WarmUntilWanted(h.Life, at, login, settings, h.pipelines+h.crowd, open) })
 			batch.WarmOwn(at, 2, 0)
 			for _, rel := range tables {
 				_, _ = h.definition(rel, at) // its use would try again
 			}
-		}()
+		})
 	}
 }
 

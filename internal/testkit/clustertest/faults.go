@@ -104,7 +104,7 @@ func (trap *Trap) Wait() string {
 		}
 	}
 	require.Eventually(c.t, func() bool {
-		return name == "" || trap.action == Wait || c.Dev.PID(name) != pid || trap.action == Pause && c.Dev.Paused(name)
+		return name == "" || trap.action == Wait || trap.action == Panic || c.Dev.PID(name) != pid || trap.action == Pause && c.Dev.Paused(name)
 	}, Timeout, time.Millisecond)
 	return name
 }
