@@ -24,6 +24,7 @@ type Habit struct {
 	Name string // the same in every router
 
 	precedes atomic.Pointer[[]string] // the tables whose rows they update next; nil until one has got that far, or ended
+	doubts   atomic.Int32             // see ComesBetween
 	underWay atomic.Int32
 	waiting  atomic.Uint32 // in Await
 	Visits
@@ -62,9 +63,28 @@ func (h *Habit) Precedes(table string) {
 			tables = append(tables, table)
 		}
 		if h.precedes.CompareAndSwap(was, &tables) {
+			if table != "" {
+				h.doubts.Store(max(h.doubts.Load(), probeEvery))
+			}
 			return
 		}
 	}
+}
+
+// Followed notes whether the statement, run after a transaction's first update, was followed by an update of a hot table.
+func (h *Habit) Followed(was bool) {
+	if was {
+		h.doubts.Store(habitPeriod)
+	} else if h.doubts.Load() > 0 {
+		h.doubts.Add(-1)
+	}
+}
+
+// ComesBetween is HasLed for a statement that follows an update. Transactions in which it comes ahead of their first say little of that, and
+// any are forgotten once enough others have done otherwise.
+func (h *Habit) ComesBetween(heat *Heat, await func() bool) (does, known bool) {
+	does, known = h.HasLed(heat, await)
+	return does && h.doubts.Load() > 0, known
 }
 
 // Leads says whether the statement is likely to be followed by an update of a hot table. When a sale opens on a cold

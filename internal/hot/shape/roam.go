@@ -13,9 +13,23 @@ import (
 // has the statement's parameters, and locks nothing. The table is nil if no such query can tell.
 func Range(sql string, plan *analyze.Plan, cat *catalog.Catalog) (*catalog.Relation, string) {
 	tree, err := analyze.Statement{SQL: sql}.Tree()
-	if err != nil || len(analyze.Find[*pg.WithClause](tree)) > 0 {
+	if err != nil || len(analyze.Find[*pg.WithClause](tree)) > 0 || tree.GetSelectStmt().GetLimitCount() != nil {
 		return nil, ""
 	}
+	return matching(tree, plan, cat)
+}
+
+// Condition returns such a query for the rows that an Update or a Lock may take, or "". It reads no other rows.
+func (s *Statement) Condition() string {
+	tree, err := analyze.Statement{SQL: s.SQL}.Tree()
+	if err != nil || s.nested || s.Table.RowSecurity || s.Table.HasRules || len(analyze.Find[*pg.RangeVar](tree)) > 1 {
+		return ""
+	}
+	_, sql := matching(tree, s.plan, s.catalog)
+	return sql
+}
+
+func matching(tree *pg.Node, plan *analyze.Plan, cat *catalog.Catalog) (*catalog.Relation, string) {
 	var name *pg.RangeVar
 	keys := &pg.SelectStmt{Op: pg.SetOperation_SETOP_NONE, LimitOption: pg.LimitOption_LIMIT_OPTION_DEFAULT}
 	switch update, remove, query := tree.GetUpdateStmt(), tree.GetDeleteStmt(), tree.GetSelectStmt(); {
@@ -23,7 +37,7 @@ func Range(sql string, plan *analyze.Plan, cat *catalog.Catalog) (*catalog.Relat
 		name, keys.FromClause, keys.WhereClause = update.GetRelation(), update.GetFromClause(), update.GetWhereClause()
 	case remove != nil:
 		name, keys.FromClause, keys.WhereClause = remove.GetRelation(), remove.GetUsingClause(), remove.GetWhereClause()
-	case waitsForRows(query) && query.GetLimitCount() == nil:
+	case waitsForRows(query):
 		name, keys.WhereClause = query.GetFromClause()[0].GetRangeVar(), query.GetWhereClause()
 	}
 	w := &writer{Statement: &Statement{Kind: Read, plan: plan, catalog: cat}}

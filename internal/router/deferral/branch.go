@@ -134,13 +134,16 @@ func (d *Deferral) hasStored(table *catalog.Relation, column *catalog.Column, va
 
 // mayUpdateAfter takes that for granted of a new statement, unless to lock the rows now would fail the tickets behind the transaction's.
 func (d *Deferral) mayUpdateAfter(r *state.Request) bool {
-	led, known := d.habitOf(r).HasLed(d.hot.heat, d.guesses)
+	led, known := d.habitOf(r).ComesBetween(d.hot.heat, d.guesses)
 	return led || !known && (!d.ticket.drew || d.ticket.pioneer)
 }
 
 // habitOf returns a statement's, which it may be the first to need.
 func (d *Deferral) habitOf(r *state.Request) *hot.Habit {
 	if d.use.template != nil {
+		if d.use.Kind == shape.Lock { // as a deletion is studied
+			d.study.leadUnlessAfloat(d.use.habit)
+		}
 		return d.use.habit
 	}
 	habit := &hot.Habit{}

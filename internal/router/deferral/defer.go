@@ -42,6 +42,7 @@ type hotUse struct {
 	kept           bool             // those would survive a failover
 	queued         bool             // it has asked the queue for them
 	planned        *catalog.Catalog // the transaction's, when it first asked the queue for anything
+	probed, misses bool             // see findsNoRow
 	doomedBy       *script          // whose rehearsal has failed for a bad value
 }
 
@@ -59,6 +60,11 @@ func (d *Deferral) TryDefer(r *state.Request) (tag string, err error) {
 	}
 	if err := d.beforeDraws(r.Plan); err != nil {
 		return "", err
+	}
+	if d.ticket.taken {
+		if err := d.requireStores(r); err != nil {
+			return "", err
+		}
 	}
 	worth := d.studyHotUse(r)
 	if err := d.awaitEntrance(r); err != nil {
@@ -154,6 +160,9 @@ func (d *Deferral) studyUpdate(u *hotUse, alone bool) {
 	if at := d.Tx.View.Place(u.Table.Group).Store; at != nil {
 		d.countOnRows(u, at)
 	}
+	if table := u.Table.Qualified; u.Kind == shape.Update && (d.hot.heat.Hot(table) || slices.Index(d.study.tables, table) == 0) { // it may turn hot
+		d.study.endTrail(true)
+	}
 	d.study.updated(u, alone)
 }
 
@@ -247,7 +256,17 @@ func (st *study) updated(u *hotUse, alone bool) {
 	}
 }
 
+func (st *study) endTrail(followed bool) {
+	for _, habit := range st.trailing {
+		habit.Followed(followed)
+	}
+	st.trailing = nil
+}
+
 func (st *study) lead(habit *hot.Habit) {
+	if st.first != nil && habit != st.first && len(st.trailing) < maxDeferred && !slices.Contains(st.trailing, habit) {
+		st.trailing = append(st.trailing, habit)
+	}
 	if len(st.leading) < maxDeferred && !slices.Contains(st.leading, habit) {
 		st.leading = append(st.leading, habit)
 		habit.Enter()
@@ -269,6 +288,7 @@ func (d *Deferral) TeachHabits() {
 		for _, habit := range st.leading { // ahead of those who wait for the first of its kind
 			habit.Precedes("")
 		}
+		st.endTrail(false)
 		if st.sequel.Ticketed = d.ticket.taken; d.ticket.taken && d.hot.heat.Taken != nil {
 			d.announce(keepsTicket(st.first))
 		}

@@ -117,6 +117,8 @@ type deferred struct {
 	rows  []*ownRow // of an insert
 	rides bool      // with its transaction's own commit
 
+	claims bool // a key that another client could choose too
+
 	drawsLast bool // see drawsAtCommit
 	outdrawn  bool // a later insert would have drawn ids, and will never run
 
@@ -139,11 +141,12 @@ type ownRow struct {
 
 // study is what a transaction teaches the habits of its statements.
 type study struct {
-	leading []*hot.Habit // of the statements that may yet be followed by an update
-	updates []*hot.Habit // those of them that are updates themselves
-	first   *hot.Habit   // of its first update by key
-	tables  []string     // that it has updated by key
-	sequel  hot.Sequel
+	leading  []*hot.Habit // of the statements that may yet be followed by an update
+	trailing []*hot.Habit // those of them that have come after an update, with none of a hot table since
+	updates  []*hot.Habit // those of them that are updates themselves
+	first    *hot.Habit   // of its first update by key
+	tables   []string     // that it has updated by key
+	sequel   hot.Sequel
 	// It has run an insert that the rest of its kind will defer. If it wasted a ticket, they would all fail.
 	floats           bool // see Afloat
 	afloat           []*hot.Habit

@@ -11,10 +11,12 @@ import (
 	"sync"
 	"time"
 
+	"cleave/internal/base/contain"
 	"cleave/internal/hot/batch"
 	"cleave/internal/hot/queue"
 	"cleave/internal/hot/shape"
 	"cleave/internal/pg/sqlstate"
+	"cleave/internal/pg/wire"
 	"cleave/internal/router/state"
 	"cleave/internal/router/txn"
 	"cleave/internal/sql/analyze"
@@ -79,7 +81,7 @@ func (d *Deferral) askQueue(stores []*store.Store, r *batch.Request, specs ...*b
 // meanwhile begins a question, and returns what waits for its answer.
 func meanwhile(ask func() (batch.Reply, error)) func() (batch.Reply, error) {
 	answer := sync.OnceValues(ask)
-	go func() { _, _ = answer() }()
+	contain.Go(func() { _, _ = answer() }) // the session has any panic again
 	return answer
 }
 
@@ -289,8 +291,26 @@ func (d *Deferral) placeInLine(u *hotUse) (at *store.Store, rows []string, err e
 	if at, err = d.Tx.Locate(u.Table, true); err != nil { // it must not hold the row while it waits for a flip
 		return nil, nil, err
 	}
-	u.rows, _ = u.Rows(at.Name, &u.query)
+	if u.rows, _ = u.Rows(at.Name, &u.query); d.findsNoRow(u, at) {
+		return nil, nil, nil
+	}
 	return at, u.rows, nil
+}
+
+// findsNoRow says whether a statement's condition is false for all the rows that its key names. PostgreSQL then waits for none of them.
+// No answer rests on it: one that finds a row after all has it as a foreigner. A holder does not look, since others would wait for that.
+func (d *Deferral) findsNoRow(u *hotUse, at *store.Store) bool {
+	if u.probed || u.LocksAllKeys() || d.held != nil || d.ordered() || d.mayHaveLocked(u.Table) || d.Tx.KeepsSnapshot() || !d.keeper.HasPlainSettings() {
+		return u.misses
+	}
+	u.probed = true
+	sc, obstacle := d.script(u.template, at, "condition", func(sc *script) error { sc.condition = u.Condition(); return nil })
+	if obstacle != "" || sc.condition == "" {
+		return false
+	}
+	p := d.runShared(at, wire.Query{SQL: sc.condition, Params: u.query.Params, ParamFormats: u.query.ParamFormats, ParamOIDs: sc.paramOIDs})
+	u.misses = p.err == nil && len(p.results[0].Rows) == 0
+	return u.misses
 }
 
 func (d *Deferral) hasBeenGranted(rows []string) bool {

@@ -72,6 +72,9 @@ func (d *Deferral) noteLocks(r *state.Request, tag string) {
 			}
 		}
 	}
+	if u.misses && tag == "SELECT 0" {
+		return
+	}
 	tables := lockedTables(r.Plan)
 	if d.hidesRowLock(r) && !r.NoTransaction && (!r.Commits || !r.Alone) {
 		tables = slices.Concat(tables, d.askLocks(r.RanAt, rowLocksSQL))

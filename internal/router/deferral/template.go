@@ -71,6 +71,7 @@ type script struct {
 	probe     *shape.Probe
 	amendment *shape.Amendment
 	reading   *shape.Query
+	condition string       // see findsNoRow
 	foreseen  atomic.Value // the placement for which its successor was last written
 	misjudges atomic.Bool  // its rehearsal has failed for a value that the statement itself accepts
 	denied    sync.Map     // its keys are the roles that may not read what the rehearsal does

@@ -177,7 +177,7 @@ func (d *Deferral) lockAndRun() error {
 	}
 	var ahead, locked []*deferred
 	for item := range d.pending {
-		if d.HasHoles() || locked != nil && (d.hasBuried() || hidesIDs(item)) || item.isUpdate() || slices.ContainsFunc(locked, item.follows) {
+		if d.HasHoles() || locked != nil && (d.hasBuried() || hidesIDs(item) || item.claims) || item.isUpdate() || slices.ContainsFunc(locked, item.follows) {
 			locked = append(locked, item)
 		} else {
 			ahead = append(ahead, item)

@@ -3,7 +3,6 @@
 
 It costs only time. Cause: such a delete is studied as a lock, and the router never learns that no hot update follows one.
 CONTROL=1 deletes by a column that is not unique, which is batched."""
-# Expected to fail.
 import re
 import urllib.request
 
