@@ -3,7 +3,9 @@ package store
 import (
 	"context"
 	"errors"
+	"regexp"
 	"slices"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -53,6 +55,8 @@ type standbys struct {
 	watched map[*pgxpool.Config]*Standby // nil while it is of no use
 }
 
+var choosesServer = regexp.MustCompile(`^(host|hostaddr|port|target_session_attrs)=`)
+
 // replicaConfigs reaches an external store's read replicas as it does the store.
 func replicaConfigs(c *config.Cluster, sc config.Store) (all []*pgxpool.Config, _ error) {
 	for _, addr := range sc.ReadReplicas {
@@ -60,7 +64,8 @@ func replicaConfigs(c *config.Cluster, sc config.Store) (all []*pgxpool.Config, 
 		if err != nil {
 			return nil, err
 		}
-		u.Host = addr
+		parameters := strings.Split(u.RawQuery, "&")
+		u.Host, u.RawQuery = addr, strings.Join(slices.DeleteFunc(parameters, choosesServer.MatchString), "&")
 		one, err := nodeConfigs(c, config.Store{External: u.String()})
 		if err != nil {
 			return nil, err

@@ -1,10 +1,6 @@
 #!/usr/bin/python3
-# Expected to fail.
-"""An external store's URL has target_session_attrs=read-write, as libpq's URLs of a primary often do. cleave then cannot connect to its read replica:
-`check` says that it does not answer, blocks every move for it, and names none of its readers. CONTROL=1 leaves the parameter out.
-
-Breaks S9 and S10. Cause: store.replicaConfigs changes only the URL's host, so the driver refuses every standby.
-"""
+"""An external store's URL has target_session_attrs=read-write, as libpq's URLs of a primary often do. cleave still reaches its read replica.
+CONTROL=1 leaves the parameter out."""
 from kit import add_external, server, until
 from rig import CONTROL, PG_BIN, PORT, answer, cluster, connect, plain, verdict
 
