@@ -9,6 +9,7 @@ import (
 	"github.com/jackc/pgx/v5/pgconn"
 
 	"cleave/internal/base/room"
+	"cleave/internal/cross/routine"
 	"cleave/internal/pg/sqlstate"
 	"cleave/internal/pg/unsupported"
 	"cleave/internal/pg/wire"
@@ -252,11 +253,11 @@ func (s *session) bindInStore(p *portal) error {
 	if p.participant != nil || p.tag != "" {
 		return nil
 	}
-	if st.Plan == nil || st.Kind != analyze.Select || len(st.Writes) > 0 || st.State.SetsLocally {
-		return s.countAsQuery(st)
-	}
-	if s.spans(st.Statement).function {
-		return s.countAsQuery(st)
+	if st.Plan == nil || st.Kind != analyze.Select || len(st.Writes) > 0 || st.State.SetsLocally || s.spans(st.Statement).function {
+		if err := s.countAsQuery(st); err != nil || st.description != nil || st.Plan == nil || st.Kind < analyze.Select || st.Kind > analyze.Merge {
+			return err
+		}
+		return s.describeStatement(st) // it may never run, so nothing else would find its errors
 	}
 	r := state.Request{Statement: st.Statement, Sent: st.source, Query: p.query, Portal: wire.Portal{Name: p.storeName(), MaxRows: 1, BindOnly: true}}
 	_, err := s.dispatch(&r)
@@ -348,6 +349,11 @@ func (s *session) execute(f *wire.Fields) error {
 		return s.fetchCursor(string(name), maxRows)
 	}
 	st := p.statement
+	if st.description == nil && st.Plan != nil && st.Params > 0 && routine.MayBeTied(st.Plan) {
+		if err := s.settleTypes(p); err != nil {
+			return err
+		}
+	}
 	r := state.Request{Statement: st.Statement, Sent: st.source, Query: p.query, Portal: wire.Portal{Describe: p.describe, MaxRows: maxRows}}
 	p.describe = false
 	if st.Plan == nil {

@@ -33,7 +33,7 @@ func mayNotify(p *analyze.Plan) bool {
 // placeNotifications holds a statement's notification, or sends those that must come before its own.
 func (s *session) placeNotifications(r *state.Request) (err error) {
 	early := r.Kind == analyze.Notify && s.Tx.KeepsSnapshot() && s.Tx.Frozen == nil // running it would take the snapshots
-	if r.Notifies && !r.Alone && (early || len(s.Tx.View.Seeded) > 1 && s.Tx.View.Catalog.Notifies) && !s.hasNotified() {
+	if r.Notifies && !r.Alone && !r.Portal.BindOnly && (early || len(s.Tx.View.Seeded) > 1 && s.Tx.View.Catalog.Notifies) && !s.hasNotified() {
 		if err := s.holdNotification(r); err != nil || r.Notification != "" {
 			return err
 		}

@@ -1,6 +1,7 @@
 package front
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"strconv"
@@ -103,10 +104,10 @@ func (s *session) expandOnce(r *state.Request) error {
 		return unsupported.CreateAs.Errorf("a router cannot create a table from a prepared statement; use its query")
 	}
 	st, err := s.statement([]byte(r.Name))
-	if err == nil {
-		err = s.revalidate(st)
-	}
 	if err != nil {
+		return cmp.Or(s.snapshotForUtility(r), err)
+	}
+	if err := s.revalidate(st); err != nil {
 		return err
 	}
 	params, err := s.evaluateArguments(st, call.GetExecuteStmt().GetParams())

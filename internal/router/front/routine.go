@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"github.com/jackc/pgx/v5/pgconn"
+	pg "github.com/pganalyze/pg_query_go/v6"
 
 	"cleave/internal/cross/routine"
 	"cleave/internal/pg/sqlstate"
@@ -41,6 +42,25 @@ func (s *session) spans(st analyze.Statement) spanning {
 	ties, early := routine.TiesOf(s.Tx.View.Analyzer, st), st.Notes
 	apart := func(tables []*catalog.Relation) bool { return s.apart(tables, early) }
 	return spanning{apart(ties.Function), slices.ContainsFunc(ties.Triggers, apart), slices.ContainsFunc(ties.Before, apart)}
+}
+
+// settleTypes has PostgreSQL choose the type of a parameter that a statement uses twice. That goes by its first use, which the
+// statement's translation may drop or move.
+func (s *session) settleTypes(p *portal) error {
+	st := p.statement
+	if s.Tx.View == nil || len(s.Tx.View.Seeded) < 2 || s.Tx.Failed || len(st.oids) >= st.Params && !slices.Contains(st.oids, 0) {
+		return nil
+	}
+	ties := routine.TiesOf(s.Tx.View.Analyzer, st.Statement)
+	if !slices.ContainsFunc(append([][]*catalog.Relation{ties.Function}, ties.Before...), func(tables []*catalog.Relation) bool { return s.apart(tables, true) }) {
+		return nil
+	}
+	if tree, err := st.Tree(); err != nil || len(analyze.Find[*pg.ParamRef](tree)) <= st.Params {
+		return err
+	}
+	err := s.describeStatement(st)
+	p.query.ParamOIDs = st.oids
+	return err
 }
 
 // dispatchTied is dispatch for a statement that may have such code. One that a router cannot run is still tried where its tables are.

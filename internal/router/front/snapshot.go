@@ -33,7 +33,7 @@ func (s *session) countAsQuery(st *statement) error {
 	return tx.TakeSnapshot(st.Plan, s.likelyStore(st))
 }
 
-// snapshotForUtility does the same for CLOSE and DEALLOCATE, which take a snapshot although they read nothing.
+// snapshotForUtility does the same for CLOSE, DEALLOCATE and an EXECUTE of nothing, which take a snapshot although they read nothing.
 func (s *session) snapshotForUtility(r *state.Request) error {
 	tx := &s.Tx
 	if tx.Queried || tx.State == state.NoTransaction || r.Alone || !tx.KeepsSnapshot() {

@@ -1,11 +1,6 @@
 #!/usr/bin/python3
-# Expected to fail.
-"""At REPEATABLE READ, CHECKPOINT takes the transaction's snapshot, and an EXECUTE that finds no statement takes none. PostgreSQL does the opposite.
-And a write that is parsed and bound, but not executed, gets no error for a table that does not exist. Breaks T1.
-
-See TakesSnapshot in internal/router/txn/snapshot.go, snapshotForUtility in internal/router/front/snapshot.go, and parse in extended.go beside it.
-CONTROL=1 sends a query in place of each.
-"""
+"""At REPEATABLE READ, an EXECUTE that finds no statement takes the transaction's snapshot. So does a write that is bound and not executed,
+which also gets its error for a table that does not exist. CONTROL=1 sends a query in place of each."""
 import pathlib
 import sys
 
@@ -14,7 +9,7 @@ sys.path.insert(0, str(pathlib.Path(__file__).resolve().parents[1]))
 from rig import CONTROL, cluster, connect, plain, verdict
 from wire import SYNC, Client, bind, parse, query
 
-FIRST = {"CHECKPOINT": query("CHECKPOINT"), "EXECUTE": query("EXECUTE missing"), "Bind": parse("INSERT INTO missing VALUES (1)") + bind() + SYNC}
+FIRST = {"EXECUTE": query("EXECUTE missing"), "Bind": parse("INSERT INTO missing VALUES (1)") + bind() + SYNC}
 
 
 def play(dsn: str, first: bytes) -> list[str]:

@@ -1,10 +1,6 @@
 #!/usr/bin/python3
-# Expected to fail.
-"""An upsert uses one parameter in VALUES and in DO UPDATE, and gives it no type, as node-postgres and PQexecParams do. PostgreSQL takes the type from its first
-use, the numeric column, and stores $1 / 2 as 2.5. If a BEFORE INSERT trigger reads another store, a router stores 2, and a value of 5.5 gets 22P02.
-A spanning function's named arguments change their types likewise. There is no fault. Breaks W2 and T1.
-Cause: insertOf in internal/cross/routine/before.go drops the VALUES and keeps the client's type 0, so the store infers it from the later use.
-argumentsFor in function.go casts the arguments in the function's order. CONTROL=1 gives the parameter its type."""
+"""A statement uses one parameter twice, and gives it no type, as node-postgres does. It has the type of its first use, also beside a BEFORE trigger
+that spans stores, and among a spanning function's named arguments. CONTROL=1 gives the parameter its type."""
 import pathlib
 import sys
 
