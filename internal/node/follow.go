@@ -60,6 +60,8 @@ func (a *agent) align(ctx context.Context, upstream *postgres.Upstream, offer po
 		return fmt.Errorf("the node's log reaches term %d, so its primary has been replaced", end.Timeline)
 	case end.Timeline == 0:
 		return a.rebuild(ctx, upstream, cloneBeside, "the node has no usable data")
+	case a.has.Gap: // a rewind would miss the pages that the rest has changed
+		return a.rebuild(ctx, upstream, clone, "its log has a gap, and its tables may be ahead of that")
 	case !offer.History.Contains(end):
 		if err := a.rebuild(ctx, upstream, rewind, "its log has forked from the primary's"); err != nil || offer.History.Contains(a.has.End) {
 			return err
@@ -96,6 +98,7 @@ func (a *agent) rebuild(ctx context.Context, upstream *postgres.Upstream, how me
 	if err := a.replace(ctx, upstream, how); err != nil {
 		return err
 	}
+	a.seen = memory{}
 	if err := a.server.Founded(); err != nil {
 		return err
 	}
@@ -128,6 +131,7 @@ func (a *agent) watch(ctx context.Context, p *postgres.Process, upstream *postgr
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	go p.FollowSlots(ctx, upstream)
+	gap := gapWatch{end: a.has.End, looked: time.Now()}
 	for asked := time.Now(); ctx.Err() == nil; sleep.ToBeat(ctx, timing.ReadEvery) {
 		switch state := p.State(); {
 		case p.Context().Err() != nil:
@@ -137,6 +141,8 @@ func (a *agent) watch(ctx context.Context, p *postgres.Process, upstream *postgr
 		case state.Paused:
 			a.kill()
 			return errors.New("replay has paused; restarting PostgreSQL with the primary's limits")
+		case gap.isStuck(p):
+			return fmt.Errorf("the primary's log cannot be read past %v", gap.end)
 		case p.LacksKeeper() && time.Since(asked) > reserveEvery && time.Since(a.restarted) > restartEvery:
 			if asked = time.Now(); a.server.StopInTurn(ctx, upstream, a.kill) {
 				a.restarted = time.Now()

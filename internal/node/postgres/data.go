@@ -21,6 +21,7 @@ import (
 type Contents struct {
 	System  uint64
 	End     wal.Position
+	Gap     bool // whole records follow End
 	Spared  bool // it is empty because of a rebuild that Spare allowed
 	Resting bool // it is a primary's, after a clean shutdown
 }
@@ -72,11 +73,18 @@ func (s *Server) Inspect(ctx context.Context) (Contents, error) {
 	if err != nil {
 		return Contents{}, err
 	}
-	end, err := s.log.End(redo + 1)
+	end, gap, err := s.logEnd(redo + 1)
 	if err == nil && end.LSN <= checkpoint {
 		err = fmt.Errorf("%w: it ends at %v, before its checkpoint at %v", wal.ErrDamaged, end, checkpoint)
 	}
-	return Contents{System: system, End: end, Resting: c.resting()}, err
+	return Contents{System: system, End: end, Gap: gap, Resting: c.resting()}, err
+}
+
+func (s *Server) logEnd(known wal.LSN) (end wal.Position, gap bool, err error) {
+	if end, err = s.log.End(known); err == nil {
+		gap, err = s.log.ResumesAfter(end)
+	}
+	return end, gap, err
 }
 
 // recoveryStart returns the checkpoint from which PostgreSQL would recover, and where in the log that begins.

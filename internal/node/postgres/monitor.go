@@ -30,6 +30,7 @@ const (
 type State struct {
 	Primary, Standby bool         // neither, until it accepts connections
 	Position         wal.Position // flushed by a primary, or received by a standby's current stream
+	Whole            wal.LSN      // the end of a record that is on disk: the last to be replayed, or a heartbeat
 	Readings         uint64       // how often Position has been read
 	Answers          uint64       // counts readings, and refusals that show the server to be alive
 	Paused           bool         // replay has stopped, usually because the primary raised a limit
@@ -121,7 +122,7 @@ func (m *monitor) read(ctx context.Context) (state State, err error) {
 		var heldUp bool // the heartbeat
 		var flushers, streamers []int
 		last := m.State()
-		err := conn.QueryRow(ctx, stateSQL, last.drags() || last.Standby && last.Quiet() > probeAfter, store.SyncSQL).
+		err := conn.QueryRow(ctx, stateSQL, last.drags() || last.Standby && last.Quiet() > probeAfter, heartbeatSQL).
 			Scan(&now.Standby, &now.received, &now.replayed, &now.Position.Timeline, &now.Position.LSN, &now.Paused, &flushers, &heldUp, &streamers)
 		if err != nil {
 			return err
@@ -140,6 +141,7 @@ func (m *monitor) read(ctx context.Context) (state State, err error) {
 			s.lameness.observe(asleep, now.Position.LSN, time.Now())
 			s.Primary, s.Standby, s.Paused = !now.Standby, now.Standby, now.Paused
 			s.Position, s.received, s.replayed = now.Position, now.received, now.replayed
+			s.Whole = max(s.Whole, now.replayed)
 			s.Readings++
 			s.Answers++
 		})
@@ -203,6 +205,8 @@ func (m *monitor) endReceiver(ctx context.Context) error {
 	})
 }
 
+const heartbeatSQL = store.SyncSQL + ` - '0/0'`
+
 // startHeartbeat makes replicated writes. They show the standbys that the primary works, and the primary that they do.
 func (m *monitor) startHeartbeat() {
 	overdue := time.AfterFunc(stallLimit, func() { m.update(func(s *State) { s.Stalled = true }) })
@@ -212,13 +216,14 @@ func (m *monitor) startHeartbeat() {
 			return err
 		}
 		defer conn.Close(m.ctx)
-		for sent := time.Now(); store.Sync(m.ctx, conn) == nil; sent = time.Now() {
+		var written wal.LSN
+		for sent := time.Now(); conn.QueryRow(m.ctx, heartbeatSQL).Scan(&written) == nil; sent = time.Now() {
 			overdue.Reset(stallLimit)
 			m.update(func(s *State) {
 				if s.commit = time.Since(sent); s.commit < slowCommit || !s.Committed {
 					s.brisk = time.Now()
 				}
-				s.Committed, s.Stalled, s.moved = true, false, time.Now()
+				s.Committed, s.Stalled, s.moved, s.Whole = true, false, time.Now(), written
 			})
 			sleep.ToBeat(m.ctx, timing.Heartbeat)
 		}

@@ -63,7 +63,7 @@ func scan(files Files, h History, known LSN) (LSN, error) {
 			end = start
 		}
 	}
-	if !errors.Is(err, errInvalid) && !errors.Is(err, errNoSegment) {
+	if !endsLog(err) {
 		return 0, err
 	}
 	// A restartpoint removes segments oldest first. If it has taken the first, it may have overtaken the scan.

@@ -75,6 +75,40 @@ func TestEndStopsAtATornRecord(t *testing.T) {
 	require.ErrorIs(t, err, ErrDamaged)
 }
 
+func TestAGapIsToldFromATornEnd(t *testing.T) {
+	t.Parallel()
+	for name, c := range map[string]struct {
+		size, after int // of the record that is hit, and the bytes that are zeroed from its middle on
+		gap         bool
+	}{
+		"a sector of a long record":  {50_000, 512, true},
+		"a byte of a short one":      {100, 1, true},
+		"some pages":                 {100_000, 30_000, true},
+		"all from a record's middle": {50_000, 200_000, false},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			dir, conn := quietServer(t)
+			ask(t, conn, `pg_switch_wal()`)
+			known := write(t, conn, 10)
+			hit := write(t, conn, c.size) - LSN(c.size/2)
+			write(t, conn, 10)
+			file := History{{1, 0}}.SegmentFile(hit)
+			content, err := os.ReadFile(filepath.Join(string(dir), file))
+			require.NoError(t, err)
+			clear(content[hit%SegmentSize:][:c.after])
+			dir = Dir(t.TempDir())
+			require.NoError(t, os.WriteFile(filepath.Join(string(dir), file), content, 0o600))
+			end, err := dir.End(known)
+			require.NoError(t, err)
+			require.Less(t, end.LSN, hit)
+			gap, err := dir.ResumesAfter(end)
+			require.NoError(t, err)
+			assert.Equal(t, c.gap, gap)
+		})
+	}
+}
+
 func TestAHistoryFileAloneDoesNotAdvanceTheTimeline(t *testing.T) {
 	t.Parallel()
 	dir, conn := quietServer(t)

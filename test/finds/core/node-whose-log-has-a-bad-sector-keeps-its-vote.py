@@ -1,5 +1,4 @@
 #!/usr/bin/python3
-# Expected to fail.
 """One sector of the primary's log goes bad, and its PostgreSQL crashes. One standby lags, and the other, which has every commit, is paused.
 The two that answer elect a primary without the commits that follow the bad sector, and the third is then rewound. Breaks P1: only one disk has gone back.
 

@@ -1,5 +1,4 @@
 #!/usr/bin/python3
-# Expected to fail, by a race.
 """A primary dies in a transaction that has reached no standby, and one sector of that part of its log is bad. It is rewound, and counts as whole, but keeps
 a page on which that transaction has deleted rows. The next primary gives the same id to a transaction that commits. After a switchover, those rows
 are gone. Breaks P1, with one faulty disk.
