@@ -28,7 +28,7 @@ type budget struct {
 func newBudget(size int) *budget {
 	b := &budget{}
 	for claim, perRole := range [claims]int{size, size, 1 + size/2, 1 + size/4, size, math.MaxInt, size} {
-		b.slots[claim] = newSlots(perRole, Claim(claim) == Starting || Claim(claim) == Alone)
+		b.slots[claim] = newSlots(perRole)
 		b.slots[claim].all = &b.all
 	}
 	return b

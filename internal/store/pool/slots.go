@@ -7,19 +7,10 @@ import (
 	"sync"
 	"sync/atomic"
 	"time"
-
-	"cleave/internal/base/timing"
 )
 
-// A queue that has grown long although it moves is an overload. Waiting then only makes every answer late, so the excess is
-// refused quickly until a slot is found free again. The queue that a stall leaves behind gets longer than any flip or failover to clear.
-const (
-	maxWait      = 10 * time.Second
-	overloadWait = 700 * time.Millisecond
-	sheddingWait = 25 * time.Millisecond
-	stallGap     = 200 * time.Millisecond // between two turns
-	shortQueue   = 32
-)
+// A line that moves keeps its waiters, however long it is. One that stands still for this long may be waiting for one of them.
+const maxStandstill = 10 * time.Second
 
 var errBusy = errors.New("no slot came free")
 
@@ -27,7 +18,6 @@ var errBusy = errors.New("no slot came free")
 // the line that has fewest. So one role's or group's overload is not another's.
 type slots struct {
 	perRole int
-	sheds   bool // its waiters hold nothing yet, so refusing them wastes nothing
 	all     *allClaims
 
 	mu     sync.Mutex
@@ -49,24 +39,17 @@ type claimant struct {
 // line has one claimant's waiters, in order.
 type line struct {
 	claimant
-	of       *slots
-	taken    int
-	waiting  []*place
-	moved    time.Time // when the queue last began or had a turn
-	stalled  time.Time // when it last had one after a stall
-	queued   time.Time // since when every caller has had to wait; zero if the last did not
-	shedding bool
-	blames   map[*line]time.Time // other stores' lines, and until when; see blame.go
+	of      *slots
+	taken   int
+	waiting []place
+	moved   time.Time // when the queue last began or had a turn
 }
 
-type place struct {
-	arrived time.Time
-	ahead   int
-	served  chan bool
-}
+// place is closed when its waiter has a slot.
+type place = chan struct{}
 
-func newSlots(perRole int, sheds bool) *slots {
-	return &slots{perRole: perRole, sheds: sheds, all: &allClaims{}, byRole: map[*pool]int{}, lines: map[claimant]*line{}}
+func newSlots(perRole int) *slots {
+	return &slots{perRole: perRole, all: &allClaims{}, byRole: map[*pool]int{}, lines: map[claimant]*line{}}
 }
 
 // limit sets the total. A role by itself always has all of its own.
@@ -90,6 +73,10 @@ func (s *slots) hasRoom(role *pool) bool {
 	return n <= s.perRole/16 || n < s.perRole && (s.total == 0 || s.taken < s.total || s.all.taken.Load() < s.all.ample.Load())
 }
 
+func (l *line) hasRoom() bool {
+	return l.of.hasRoom(l.role) && (l.group != onwardGroup || l.taken < l.of.perRole-l.of.perRole/4)
+}
+
 func (s *slots) take(ctx context.Context, by claimant) (*line, error) {
 	s.mu.Lock()
 	l := s.lines[by]
@@ -97,32 +84,35 @@ func (s *slots) take(ctx context.Context, by claimant) (*line, error) {
 		l = &line{claimant: by, of: s}
 		s.lines[by] = l
 	}
-	if s.serve(); s.hasRoom(by.role) {
-		l.queued, l.shedding = time.Time{}, false
+	if s.serve(); l.hasRoom() {
 		l.count(1)
 		s.mu.Unlock()
 		return l, nil
 	}
-	mine, limit := l.join(), maxWait
-	if l.shedding {
-		limit = sheddingWait
-	}
+	mine := l.join()
 	s.mu.Unlock()
-	timeout := time.NewTimer(limit)
-	defer timeout.Stop()
-	select {
-	case served := <-mine.served:
-		if served {
+	for timeout := time.NewTimer(maxStandstill); ; {
+		select {
+		case <-mine:
 			return l, nil
+		case <-ctx.Done():
+			l.leave(mine)
+			return nil, context.Cause(ctx)
+		case <-timeout.C:
 		}
-		return nil, errBusy
-	case <-ctx.Done():
-		l.leave(mine)
-		return nil, context.Cause(ctx)
-	case <-timeout.C:
-		l.leave(mine)
-		return nil, errBusy
+		left := maxStandstill - l.standstill()
+		if left <= 0 {
+			l.leave(mine)
+			return nil, errBusy
+		}
+		timeout.Reset(left)
 	}
+}
+
+func (l *line) standstill() time.Duration {
+	l.of.mu.Lock()
+	defer l.of.mu.Unlock()
+	return time.Since(l.moved)
 }
 
 func (l *line) count(n int) {
@@ -132,29 +122,26 @@ func (l *line) count(n int) {
 	l.of.byRole[l.role] += n
 }
 
-func (l *line) join() *place {
-	mine := &place{arrived: time.Now(), ahead: len(l.waiting), served: make(chan bool, 1)}
-	if l.queued.IsZero() {
-		l.queued = mine.arrived
-	}
-	if l.waiting = append(l.waiting, mine); mine.ahead == 0 {
-		l.moved, l.of.queues = mine.arrived, append(l.of.queues, l)
+func (l *line) join() place {
+	mine := make(place)
+	if l.waiting = append(l.waiting, mine); len(l.waiting) == 1 {
+		l.moved, l.of.queues = time.Now(), append(l.of.queues, l)
 	}
 	return mine
 }
 
-func (l *line) keep(waiting []*place) {
+func (l *line) keep(waiting []place) {
 	if l.waiting = waiting; len(waiting) == 0 {
 		l.of.queues = slices.DeleteFunc(l.of.queues, func(other *line) bool { return other == l })
 	}
 }
 
-func (l *line) leave(mine *place) {
+func (l *line) leave(mine place) {
 	l.of.mu.Lock()
 	defer l.of.mu.Unlock()
 	if i := slices.Index(l.waiting, mine); i >= 0 {
 		l.keep(slices.Delete(l.waiting, i, i+1))
-	} else if <-mine.served {
+	} else {
 		l.count(-1)
 		l.of.serve()
 	}
@@ -172,31 +159,20 @@ func (s *slots) serve() {
 	for {
 		var next *line
 		for _, l := range s.queues {
-			if s.hasRoom(l.role) && (next == nil || l.taken < next.taken || l.taken == next.taken && l.moved.Before(next.moved)) {
+			if l.hasRoom() && (next == nil || l.taken < next.taken || l.taken == next.taken && l.moved.Before(next.moved)) {
 				next = l
 			}
 		}
 		if next == nil {
 			return
 		}
-		next.turn(time.Now())
+		next.turn()
 	}
 }
 
-func (l *line) turn(now time.Time) {
-	first, rest := l.waiting[0], l.waiting[1:]
+func (l *line) turn() {
 	l.count(1)
-	first.served <- true
-	if now.Sub(l.moved) > stallGap {
-		l.stalled = now
-	}
-	l.moved = now
-	flowing := first.ahead >= max(l.of.perRole, shortQueue) && now.Sub(l.stalled) > timing.OverloadAfter
-	if l.of.sheds && !l.shedding && now.Sub(first.arrived) > overloadWait && (flowing || now.Sub(l.queued) > timing.OverloadAfter+overloadWait) {
-		l.shedding = true
-		for ; len(rest) > shortQueue; rest = rest[:len(rest)-1] {
-			rest[len(rest)-1].served <- false
-		}
-	}
-	l.keep(rest)
+	close(l.waiting[0])
+	l.moved = time.Now()
+	l.keep(l.waiting[1:])
 }

@@ -44,63 +44,68 @@ func offer(t *testing.T, s *slots, by claimant, perSecond int, lasting time.Dura
 // Ten slots serve 1,000 of these a second.
 func brief() { time.Sleep(10 * time.Millisecond) }
 
-func TestOverloadIsShedWithinASecondAndSparesOtherGroups(t *testing.T) {
+func TestAnOverloadWaitsAndSparesOtherGroups(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		s, role, bystander := newSlots(10, true), &pool{}, make(chan tally)
+		s, role, bystander := newSlots(10), &pool{}, make(chan tally)
 		go func() { bystander <- offer(t, s, claimant{role, 2}, 50, 10*time.Second, brief) }()
 		crowd := offer(t, s, claimant{role, 1}, 3000, 10*time.Second, brief)
-		assert.Less(t, crowd.longest, time.Second)
-		assert.Greater(t, crowd.served, 9000)
+		assert.Greater(t, crowd.longest, maxStandstill)
+		assert.Zero(t, crowd.refused)
 		other := <-bystander
 		assert.Zero(t, other.refused)
 		assert.LessOrEqual(t, other.longest, 10*time.Millisecond)
-		assert.Zero(t, offer(t, s, claimant{role, 1}, 900, time.Second, brief).refused)
+	})
+}
+
+func TestALineThatStandsStillGivesUp(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		got := offer(t, newSlots(10), claimant{&pool{}, 1}, 20, time.Second, func() { time.Sleep(time.Minute) })
+		assert.Equal(t, tally{10, 10, maxStandstill}, got)
 	})
 }
 
 func TestAFullStoreLeavesSlotsToTheClientsOfAnother(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		first, second, by := newSlots(40, true), newSlots(40, false), claimant{&pool{}, 1}
-		first.lines[by] = &line{claimant: by, of: first}
-		transfer := func(stay time.Duration) func() {
-			return func() {
-				if second.admits(by, first.lines[by]) {
-					l, err := second.take(t.Context(), by)
-					assert.NoError(t, err)
-					time.Sleep(stay)
-					l.give()
-				}
-			}
-		}
-		bystander := make(chan tally)
-		go func() {
+		first, second := &pool{budget: newBudget(40)}, &pool{budget: newBudget(40)}
+		starting, transfers, others := first.budget.slots[Starting], Work{Group: 1, Table: 1}, Work{Group: 1, Table: 2}
+		var all sync.WaitGroup
+		all.Go(func() {
 			time.Sleep(2 * time.Second)
-			bystander <- offer(t, first, by, 100, 8*time.Second, brief)
-		}()
-		offer(t, first, by, 1000, 10*time.Second, transfer(100*time.Millisecond))
-		other := <-bystander
-		assert.Zero(t, other.refused)
-		assert.Less(t, other.longest, 10*time.Millisecond)
-
-		time.Sleep(blameLasts)
-		offer(t, first, by, 1000, time.Second, func() {
-			assert.True(t, second.admits(by, first.lines[by]), "many at once that keep nobody out")
-			transfer(35 * time.Millisecond)()
+			other := offer(t, starting, first.claimantFor(Starting, others), 100, 8*time.Second, brief)
+			assert.Zero(t, other.refused)
+			assert.Less(t, other.longest, 10*time.Millisecond)
 		})
+		for end := time.Now().Add(10 * time.Second); time.Now().Before(end); time.Sleep(time.Millisecond) {
+			all.Go(func() {
+				here, err := starting.take(t.Context(), first.claimantFor(Starting, transfers))
+				if !assert.NoError(t, err) {
+					return
+				}
+				defer here.give()
+				if second.isCrowded() {
+					first.onward.note(transfers.Table)
+				}
+				if there, err := second.budget.slots[Joining].take(t.Context(), claimant{second, 2}); assert.NoError(t, err) {
+					time.Sleep(100 * time.Millisecond)
+					there.give()
+				}
+			})
+		}
+		all.Wait()
 	})
 }
 
 func TestBacklogOfAFailoverIsNotShed(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		back := time.Now().Add(1500 * time.Millisecond)
-		got := offer(t, newSlots(10, true), claimant{&pool{}, 1}, 500, 5*time.Second, func() { time.Sleep(time.Until(back)); brief() })
+		got := offer(t, newSlots(10), claimant{&pool{}, 1}, 500, 5*time.Second, func() { time.Sleep(time.Until(back)); brief() })
 		assert.Zero(t, got.refused)
 	})
 }
 
 func TestRolesShareOneLimit(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		s := newSlots(10, true)
+		s := newSlots(10)
 		s.limit(12)
 		var roles sync.WaitGroup
 		for range 4 {
