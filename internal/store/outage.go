@@ -4,9 +4,11 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"cleave/internal/base/sleep"
+	"cleave/internal/base/timing"
 )
 
 const (
@@ -44,6 +46,19 @@ func (s *Store) AwaitUnlessDown(ctx context.Context) error {
 			return context.Cause(ctx)
 		}
 	}
+}
+
+// WhileLeased returns a context that ends with cause once the lease on any of the stores has run out. It is for work that can do without them.
+func WhileLeased(parent context.Context, cause error, stores ...*Store) (context.Context, context.CancelFunc) {
+	ctx, cancel := context.WithCancelCause(parent)
+	go func() {
+		for sleep.For(ctx, timing.SearchEvery) {
+			if slices.ContainsFunc(stores, func(s *Store) bool { return !s.Want().Valid() }) {
+				cancel(cause)
+			}
+		}
+	}()
+	return ctx, func() { cancel(nil) }
 }
 
 // watchOutages counts its own checks and not the time, so that a process that was paused blames no store.

@@ -3,6 +3,7 @@ package txn
 import (
 	"context"
 	"errors"
+	"fmt"
 	"slices"
 
 	"cleave/internal/pg/sqlstate"
@@ -59,11 +60,26 @@ func (tx *Tx) snapshotOthers(p *Participant) error {
 // doesWithout is misses for a store that the transaction may never need, so one that gives no connection counts too.
 func (tx *Tx) doesWithout(at *store.Store) bool {
 	p := tx.Participant(at)
-	if !tx.misses(at) && !p.begun && tx.Connect(p) != nil {
+	if !tx.misses(at) && !p.begun && tx.connectWhileLeased(p) != nil {
 		tx.Release(p)
 		p.missed = true
 	}
 	return p.missed
+}
+
+var errLapsed = fmt.Errorf("%w: a store has fallen silent", errCutIsSlow)
+
+func (tx *Tx) connectWhileLeased(p *Participant) error {
+	ctx, cancel := store.WhileLeased(tx.ctx, errLapsed, p.Store)
+	defer cancel()
+	swap := func() {
+		tx.mu.Lock()
+		defer tx.mu.Unlock()
+		tx.ctx, ctx = ctx, tx.ctx
+	}
+	swap()
+	defer swap()
+	return tx.Connect(p)
 }
 
 // snapshotApart takes the other stores' snapshots with no cut. Any one of them can serve, but no key between two.
@@ -93,8 +109,18 @@ func (tx *Tx) snapshotApart(p *Participant, others []*store.Store) error {
 func (tx *Tx) snapshotWith(p *Participant, others []*store.Store, restartable bool) error {
 	ctx, cancel := context.WithTimeoutCause(tx.ctx, lastCutWait, errCutIsSlow)
 	defer cancel()
+	ctx, stop := store.WhileLeased(ctx, errLapsed, slices.DeleteFunc(slices.Clone(others), tx.BegunAt)...)
+	defer stop()
 	all := slices.Concat(others, []*store.Store{p.Store})
 	switch err := tx.snapshotTogether(ctx, all, restartable); {
+	case errors.Is(err, errLapsed):
+		if restartable {
+			tx.DropAll(tx.participants)
+		}
+		if others = slices.DeleteFunc(others, tx.doesWithout); len(others) > 0 {
+			return tx.snapshotWith(p, others, restartable)
+		}
+		return tx.snapshotApart(p, nil)
 	case errors.Is(err, errCutIsSlow): // it may never check a key
 		if restartable {
 			tx.DropAll(tx.participants)
