@@ -51,7 +51,14 @@ func (tx *Tx) snapshotOthers(p *Participant) error {
 	}
 	tx.reach.deferred = readOnly && deferrable
 	tx.cluster.stores.WakeAll()
-	if others = slices.DeleteFunc(others, tx.doesWithout); len(others) > 0 && !tx.reach.deferred {
+	return tx.snapshotBeside(p, others, restartable)
+}
+
+// snapshotBeside leaves out the other stores that are silent.
+func (tx *Tx) snapshotBeside(p *Participant, others []*store.Store, restartable bool) error {
+	if others = slices.DeleteFunc(others, tx.doesWithout); tx.Interruption() != nil {
+		return tx.Interruption()
+	} else if len(others) > 0 && !tx.reach.deferred {
 		return tx.snapshotWith(p, others, restartable)
 	}
 	return tx.snapshotApart(p, others) // it may wait for the very commits that a cut holds
@@ -117,10 +124,7 @@ func (tx *Tx) snapshotWith(p *Participant, others []*store.Store, restartable bo
 		if restartable {
 			tx.DropAll(tx.participants)
 		}
-		if others = slices.DeleteFunc(others, tx.doesWithout); len(others) > 0 {
-			return tx.snapshotWith(p, others, restartable)
-		}
-		return tx.snapshotApart(p, nil)
+		return tx.snapshotBeside(p, others, restartable)
 	case errors.Is(err, errCutIsSlow): // it may never check a key
 		if restartable {
 			tx.DropAll(tx.participants)
