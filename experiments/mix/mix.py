@@ -62,8 +62,11 @@ def step(*argv: str) -> None:
 
 
 def migrate() -> None:
-    db = connect(routers[0])
+    db, direct = connect(routers[0]), connect(c.primary("shared")["dsn"])
     while not done.wait(7) and "migrate" not in WITHOUT:
+        if option("SLOW_CATALOG"):
+            direct.execute("BEGIN; LOCK cleave.catalog_copy")
+            threading.Timer(float(option("SLOW_CATALOG")), direct.execute, ("COMMIT",)).start()
         with noted("DDL"):
             db.execute(f"ALTER TABLE t{random.randrange(TABLES)} ADD COLUMN c{int(time.time())} int")
 

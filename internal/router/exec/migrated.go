@@ -162,13 +162,22 @@ func isSparedBy(altered *store.Altered, plan *analyze.Plan) bool {
 		return rel.Kind != catalog.Table && rel.Kind != catalog.Sequence || rel.Children != nil || rel.RowSecurity || rel.HasRules || altered.Tables[rel.OID] != "" ||
 			slices.Contains(slices.Collect(maps.Values(altered.Tables)), rel.Name)
 	}
-	return !slices.ContainsFunc(slices.Concat(plan.Reads, plan.Writes, plan.Locks, plan.Consults, plan.Sequences), concerns) && !slices.ContainsFunc(plan.Changes, reachesChildren)
+	reached := slices.Concat(plan.Reads, plan.Writes, plan.Locks, plan.Consults, plan.Sequences)
+	for _, change := range plan.Changes {
+		for _, key := range change.Table.ReferencedBy {
+			rekeys := slices.ContainsFunc(key.ParentColumns, func(c *catalog.Column) bool { return c.Generated || slices.Contains(change.Columns, c) })
+			if change.Deleted && writesChildren(key.OnDelete) || rekeys && writesChildren(key.OnUpdate) {
+				return false
+			} else if change.Deleted || rekeys { // as any BEFORE trigger may
+				reached = append(reached, key.Child, key.Child.Root)
+			}
+		}
+	}
+	return !slices.ContainsFunc(reached, concerns)
 }
 
-func reachesChildren(change analyze.Change) bool {
-	return slices.ContainsFunc(change.Table.ReferencedBy, func(key *catalog.ForeignKey) bool {
-		return change.Deleted || slices.ContainsFunc(key.ParentColumns, func(c *catalog.Column) bool { return c.Generated || slices.Contains(change.Columns, c) })
-	})
+func writesChildren(action catalog.Action) bool {
+	return action != catalog.NoAction && action != catalog.Restrict
 }
 
 var errUnsurveyed = sqlstate.Errorf(sqlstate.Retry, "a table or function has just been changed by DDL that bypassed the routers")

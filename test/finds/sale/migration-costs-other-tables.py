@@ -1,5 +1,5 @@
 #!/usr/bin/python3
-"""After ALTER TABLE, statements on other tables stay prepared in the stores, and a checkout with keys and a trigger does not wait for the new catalog.
+"""After ALTER TABLE, statements on other tables stay prepared in the stores, and a checkout with keys and triggers does not wait for the new catalog.
 Statements on the altered table get its new types."""
 import re
 from concurrent.futures import ThreadPoolExecutor, wait
@@ -8,7 +8,10 @@ from sale import answer, cluster, connect, open_box_office, verdict
 
 MORE = """CREATE TABLE altered (n int); CREATE TABLE ledger (show int);
     CREATE FUNCTION note() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN INSERT INTO ledger VALUES (NEW.show); RETURN NULL; END $$;
-    CREATE TRIGGER note AFTER UPDATE ON seats FOR EACH ROW EXECUTE FUNCTION note()"""
+    CREATE TRIGGER note AFTER UPDATE ON seats FOR EACH ROW EXECUTE FUNCTION note();
+    CREATE TABLE holds (show int REFERENCES seats);
+    CREATE FUNCTION touch() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN RETURN NEW; END $$;
+    CREATE TRIGGER touch BEFORE UPDATE ON seats FOR EACH ROW EXECUTE FUNCTION touch()"""
 CHECKOUT = "BEGIN; INSERT INTO bookings (fan) VALUES (1); UPDATE seats SET free = free - 1 WHERE show = 1; COMMIT"
 VERSION, READ = "SELECT version FROM cleave.catalog", "SELECT max(price) AS dearest FROM shows WHERE id > %s"
 
