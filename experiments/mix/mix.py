@@ -37,8 +37,7 @@ CREATE TABLE reservations (id bigserial PRIMARY KEY, product int NOT NULL REFERE
 CREATE TABLE invoices (id bigserial PRIMARY KEY, order_id bigint NOT NULL UNIQUE REFERENCES orders, amount int);
 CREATE FUNCTION stamp() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN NEW.changed := now(); RETURN NEW; END $$;
 CREATE TRIGGER stamp BEFORE UPDATE ON stock FOR EACH ROW EXECUTE FUNCTION stamp();
-INSERT INTO stock SELECT generate_series(1, 60), 300, 0;
-""" + "".join(f"CREATE TABLE t{t} (id int PRIMARY KEY, n bigint NOT NULL, note text);" for t in range(TABLES))
+""" + f"INSERT INTO stock SELECT generate_series(1, 60), {option('STOCK', 300)}, 0;" + "".join(f"CREATE TABLE t{t} (id int PRIMARY KEY, n bigint NOT NULL, note text);" for t in range(TABLES))
 GROUPS = {"inventory": "stock,reservations", "orders": "orders,order_lines", "billing": "invoices",
           **{f"g{g}": ",".join(f"t{t}" for t in range(g, TABLES, 7)) for g in range(6)}}
 STORES = ["shared", "s1", "s2", "s3"]

@@ -19,8 +19,9 @@ import (
 )
 
 // replicate is a select list that makes the coming commit wait for the standbys, and warn if that wait is cancelled,
-// whatever the client has set. It runs under the client's search_path.
-const replicate = `pg_catalog.set_config('synchronous_commit', 'on', true),
+// whatever the client has set, unless that is more. It runs under the client's search_path.
+const replicate = `pg_catalog.set_config('synchronous_commit',
+		CASE WHEN pg_catalog.current_setting('synchronous_commit') OPERATOR(pg_catalog.=) 'remote_apply' THEN 'remote_apply' ELSE 'on' END, true),
 	CASE WHEN pg_catalog.current_setting('client_min_messages') OPERATOR(pg_catalog.=) 'error'
 		OR pg_catalog.current_setting('log_min_messages') OPERATOR(pg_catalog.<>) 'warning'
 		OR pg_catalog.current_setting('log_error_verbosity') OPERATOR(pg_catalog.=) 'terse' THEN cleave.heed_warnings() END`

@@ -61,7 +61,7 @@ CREATE FUNCTION cleave.pass_gate() RETURNS void LANGUAGE plpgsql
 DECLARE
     ignored text;
 BEGIN
-    ignored := set_config('synchronous_commit', 'on', true);
+    ignored := set_config('synchronous_commit', CASE current_setting('synchronous_commit') WHEN 'remote_apply' THEN 'remote_apply' ELSE 'on' END, true);
     IF current_setting('client_min_messages') = 'error' OR current_setting('log_min_messages') <> 'warning' OR current_setting('log_error_verbosity') = 'terse' THEN
         PERFORM cleave.heed_warnings();
     END IF;

@@ -1,5 +1,4 @@
 #!/usr/bin/python3
-# Expected to fail.
 """A database has synchronous_commit = remote_apply, so that its applications find on the standby whatever they have committed. Once it is adopted, and before
 any move, a commit through a router returns while the standby has yet to replay it, and the read there gives the old value. SHOW still says remote_apply.
 CONTROL=1 commits on a direct connection.
