@@ -45,7 +45,7 @@ A transaction keeps its first store's slot while it works in a second. So transf
 | Shed the second store's queue too | It has none: both stores allow as many. |
 | Give up the first slot on joining | The idle store's connections would grow without bound. |
 | Always allow only half to go on | It would refuse, or slow, a load that is all transfers and harms nobody. |
-| **Allow only half once the first store's queue is being shed** | Chosen. It changes only which work is refused. |
+| Allow only half once the first store's queue is being shed | Chosen at first. It refused work that one PostgreSQL would serve. |
+| **Those that begin as such transactions lately did wait in a line of their own, for three quarters of the slots** | Chosen. Nothing is refused. Their first table stands for their kind. |
 
-That is tested in simulated time only. Beside 1,000 transfers a second that stay 100 ms, the first store's other clients then wait under 10 ms, and none is refused. The limit lapses after 10 s, and they feel the overload for 0.7 s before it returns.
-If the first store is the full one, transactions are refused after their first statement, which wastes that.
+That is tested in simulated time only. Beside 1,000 transfers a second that stay 100 ms, the first store's other clients then wait under 10 ms, and none is refused.

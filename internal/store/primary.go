@@ -159,6 +159,12 @@ type Execer interface {
 // SyncSQL is a write that changes nothing.
 const SyncSQL = `SELECT pg_catalog.pg_logical_emit_message(true, 'cleave', '')`
 
+// SyncApplied is Sync, and also waits until the standbys have replayed it.
+func SyncApplied(ctx context.Context, db Execer) error {
+	_, err := db.Exec(ctx, SyncSQL+`, pg_catalog.set_config('synchronous_commit', 'remote_apply', true)`)
+	return err
+}
+
 // Sync makes a replicated write. Once it returns, all that the same node showed before the call survives a failover.
 func Sync(ctx context.Context, db Execer) error {
 	_, err := db.Exec(ctx, SyncSQL)

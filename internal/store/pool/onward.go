@@ -43,9 +43,9 @@ func (p *pool) isCrowded() bool {
 	return !room || n > joining.perRole/2
 }
 
-// claimantFor says whose line some work waits in.
-func (p *pool) claimantFor(claim Claim, work Work) claimant {
-	if claim == Starting && p.onward.expects(work.Table) {
+// lineToStart says which line a transaction waits in for its first connection.
+func (p *pool) lineToStart(work Work) claimant {
+	if p.onward.expects(work.Table) {
 		return claimant{p, onwardGroup}
 	}
 	return claimant{p, work.Group}

@@ -64,17 +64,16 @@ func (s *slots) limit(total int) {
 func (s *slots) lent(role *pool) (n int, room bool) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	return s.byRole[role], s.hasRoom(role)
+	return s.byRole[role], s.hasRoom(claimant{role: role})
 }
 
 // hasRoom is true for a role that has very few, since all the others may be waiting for its work.
-func (s *slots) hasRoom(role *pool) bool {
-	n := s.byRole[role]
+func (s *slots) hasRoom(by claimant) bool {
+	if by.group == onwardGroup && s.lines[by].taken >= s.perRole-s.perRole/4 {
+		return false
+	}
+	n := s.byRole[by.role]
 	return n <= s.perRole/16 || n < s.perRole && (s.total == 0 || s.taken < s.total || s.all.taken.Load() < s.all.ample.Load())
-}
-
-func (l *line) hasRoom() bool {
-	return l.of.hasRoom(l.role) && (l.group != onwardGroup || l.taken < l.of.perRole-l.of.perRole/4)
 }
 
 func (s *slots) take(ctx context.Context, by claimant) (*line, error) {
@@ -84,7 +83,7 @@ func (s *slots) take(ctx context.Context, by claimant) (*line, error) {
 		l = &line{claimant: by, of: s}
 		s.lines[by] = l
 	}
-	if s.serve(); l.hasRoom() {
+	if s.serve(); s.hasRoom(by) {
 		l.count(1)
 		s.mu.Unlock()
 		return l, nil
@@ -159,7 +158,7 @@ func (s *slots) serve() {
 	for {
 		var next *line
 		for _, l := range s.queues {
-			if l.hasRoom() && (next == nil || l.taken < next.taken || l.taken == next.taken && l.moved.Before(next.moved)) {
+			if s.hasRoom(l.claimant) && (next == nil || l.taken < next.taken || l.taken == next.taken && l.moved.Before(next.moved)) {
 				next = l
 			}
 		}

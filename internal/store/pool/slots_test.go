@@ -71,14 +71,15 @@ func TestAFullStoreLeavesSlotsToTheClientsOfAnother(t *testing.T) {
 		var all sync.WaitGroup
 		all.Go(func() {
 			time.Sleep(2 * time.Second)
-			other := offer(t, starting, first.claimantFor(Starting, others), 100, 8*time.Second, brief)
+			other := offer(t, starting, first.lineToStart(others), 100, 8*time.Second, brief)
 			assert.Zero(t, other.refused)
 			assert.Less(t, other.longest, 10*time.Millisecond)
 		})
 		for end := time.Now().Add(10 * time.Second); time.Now().Before(end); time.Sleep(time.Millisecond) {
 			all.Go(func() {
-				here, err := starting.take(t.Context(), first.claimantFor(Starting, transfers))
-				if !assert.NoError(t, err) {
+				here, err := starting.take(t.Context(), first.lineToStart(transfers))
+				if err != nil {
+					t.Error(err)
 					return
 				}
 				defer here.give()
