@@ -187,7 +187,7 @@ func errCursorTwice(name string) error {
 // goOn has more run a query that has begun earlier, and follows what that may do to the session.
 func (s *session) goOn(p *txn.Participant, source analyze.Statement, more func() (string, error)) (string, error) {
 	more = s.Sequences.KeepingDraws(source.Plan, more)
-	if !s.Tx.Failed && (source.Plan == nil || source.State.Calls || source.Opaque || source.SequenceList) {
+	if !s.Tx.Failed && (source.Plan == nil || source.State.Calls || source.Opaque || source.SequenceList || source.SequenceScan) {
 		if err := s.RefuseOvertaken(p.Store, source.Plan); err != nil {
 			return "", err
 		}

@@ -26,7 +26,7 @@ func (s *Session) route(plan *analyze.Plan, homes []*store.Store) ([]*store.Stor
 	}
 	for i, relations := range [...][]*catalog.Relation{plan.Writes, plan.Locks, plan.Sequences, plan.Reads} {
 		for _, rel := range relations {
-			at, err := s.Tx.Locate(rel, i < 3 || plan.Commits)
+			at, err := s.Tx.Locate(rel, i < 3 && !plan.SequenceScan || plan.Commits)
 			if err != nil {
 				return nil, err
 			}

@@ -31,9 +31,11 @@ func (tx *Tx) MayBeOvertaken(table *catalog.Relation) bool {
 		!slices.ContainsFunc(tx.entered, func(e entry) bool { return e.group == table.Group })
 }
 
-// Rereads returns what a statement reads past its snapshot: the tables of its functions, and the sequences that it may find in the catalog.
+// Rereads returns what a statement reads past its snapshot: the tables of its functions, and the sequences that it selects from or may find in the catalog.
 func Rereads(v *view.View, plan *analyze.Plan) []*catalog.Relation {
-	if !plan.SequenceList {
+	if plan.SequenceScan {
+		return plan.Sequences
+	} else if !plan.SequenceList {
 		return plan.Rereads
 	}
 	return append(slices.DeleteFunc(slices.Clone(v.Catalog.Relations), func(rel *catalog.Relation) bool { return rel.Kind != catalog.Sequence }), plan.Rereads...)
@@ -136,7 +138,7 @@ func (tx *Tx) exposure(run *Run) (exposed, unguarded bool) {
 	plan := run.Plan
 	// A move that was known has its own guards: see QueueGuards.
 	unguarded = (run.Direct && len(plan.Reads) > 0 || len(plan.Sequences) > 0) && !tx.cluster.tracker.KnewMoves(run.Routed, run.At)
-	return unguarded || HidesReads(plan) || plan.SequenceList || len(plan.Rereads)+len(plan.Consults)+len(run.later()) > 0, unguarded
+	return unguarded || HidesReads(plan) || plan.SequenceList || plan.SequenceScan || len(plan.Rereads)+len(plan.Consults)+len(run.later()) > 0, unguarded
 }
 
 // suspects fails if a run's plan shows a use of what has left its store. It returns the departures that only the backend's counts can tell of.

@@ -127,6 +127,7 @@ type Plan struct {
 	LastValue     bool // calls currval or lastval
 	SystemCatalog bool // reads pg_catalog or information_schema
 	SequenceList  bool // may read the values of sequences that it finds in the catalog
+	SequenceScan  bool // only selects from its Sequences, as from tables, and uses nothing else
 	Unknown       bool // names a relation that the catalog lacks, such as a temporary table
 	Private       bool // names schema cleave or a cleave.* setting
 	NoTransaction bool // cannot run in a transaction block

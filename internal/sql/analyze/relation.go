@@ -23,6 +23,7 @@ func (a *analysis) read(s scope, r *catalog.Relation, lock bool) {
 		a.listsSequences = a.listsSequences || r.Name == "pg_sequences"
 	case r.Kind == catalog.Sequence:
 		add(&p.Sequences, r)
+		a.usesSequences = a.usesSequences || !s.own || lock
 	case r.Kind == catalog.View:
 		a.seesPIDs, a.passesSource = a.seesPIDs || hidesPIDs(r.Query), a.passesSource || passesSource(r)
 		a.depend(s, r.Query, lock)
@@ -96,6 +97,7 @@ func (a *analysis) depend(s scope, d catalog.Dependencies, lock bool) {
 	}
 	for _, r := range d.Sequences {
 		add(&a.plan.Sequences, r)
+		a.usesSequences = true
 	}
 	for _, f := range d.Functions {
 		if usesPages(f) {

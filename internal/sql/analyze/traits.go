@@ -31,6 +31,7 @@ const (
 	LastValue
 	SystemCatalog
 	SequenceList
+	SequenceScan
 	Unknown
 	Private
 	NoTransaction
@@ -73,7 +74,7 @@ func (p *Plan) Traits() Traits {
 		HiddenTiming.when(p.HiddenTiming) | SessionState.when(p.SessionState) | Temp.when(p.Temp) |
 		HiddenDDL.when(p.HiddenDDL) | HiddenLock.when(p.HiddenLock) | HiddenListen.when(p.HiddenListen) |
 		Advisory.when(p.Advisory) | SessionLock.when(p.SessionLock) | Notifies.when(p.Notifies) | LastValue.when(p.LastValue) |
-		SystemCatalog.when(p.SystemCatalog) | SequenceList.when(p.SequenceList) | Unknown.when(p.Unknown) | Private.when(p.Private) |
+		SystemCatalog.when(p.SystemCatalog) | SequenceList.when(p.SequenceList) | SequenceScan.when(p.SequenceScan) | Unknown.when(p.Unknown) | Private.when(p.Private) |
 		NoTransaction.when(p.NoTransaction) | Commits.when(p.Commits) | LargeObjects.when(p.LargeObjects) |
 		TriggerDepth.when(p.TriggerDepth) | RuleSelects.when(p.RuleSelects) | BackendPID.when(p.BackendPID) |
 		TimeInText.when(p.Time.InText) | TimeStored.when(p.Time.Stored) | TimeOwn.when(p.Time.Own) |

@@ -1,5 +1,4 @@
 #!/usr/bin/python3
-# Expected to fail.
 """A flip ends beside a procedure that commits, and an open transaction that has read the group's sequence. CONTROL=1 commits that."""
 import sys
 
