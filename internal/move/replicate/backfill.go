@@ -141,27 +141,26 @@ func (s *session) copyTable(relation uint32) error {
 	defer s.meter.noteStep(relation, "", 0, nil)
 	defer s.stale.Delete(relation)
 	for {
-		loads, err := s.queryLoads(s.to.pool)
+		loads, err := s.queryLoads(s.to.pool, relation)
 		if err != nil {
 			return err
 		}
-		i := slices.IndexFunc(loads, func(l *load) bool { return l.Relation == relation })
 		t := s.schema.Load().byTarget[relation]
-		if i < 0 || t == nil || loads[i].Phase == phaseReplay {
+		if len(loads) == 0 || t == nil || loads[0].Phase == phaseReplay {
 			return nil
 		}
-		if s.holds(loads[i]) {
-			if err := s.awaitUnheld(s.ctx, loads[i]); err != nil {
+		if s.holds(loads[0]) {
+			if err := s.awaitUnheld(s.ctx, loads[0]); err != nil {
 				return err
 			}
 			continue
 		}
 		began := time.Now()
 		step := map[string]func(*table, *load) error{phaseNew: s.plan, phaseRows: s.copyRows, phaseIndexes: s.finishTable}
-		if loads[i].Rewritten {
-			step[loads[i].Phase] = s.startAgain
+		if loads[0].Rewritten {
+			step[loads[0].Phase] = s.startAgain
 		}
-		if err = s.check(step[loads[i].Phase](t, loads[i])); errors.Is(err, errPaused) {
+		if err = s.check(step[loads[0].Phase](t, loads[0])); errors.Is(err, errPaused) {
 			continue
 		}
 		if s.meter.noteStep(relation, "a step of the copy of "+t.Name, time.Since(began), err); passing(err) {

@@ -59,13 +59,9 @@ func (b *batch) apply() error {
 		return err
 	}
 	tables := maps.Clone(b.tables.bySource)
-	for _, oid := range b.reloads {
-		if t := tables[oid]; t != nil {
-			delete(tables, oid)
-			if err := b.reload(t); err != nil {
-				return err
-			}
-		}
+	err := b.reloadAmong(tables)
+	if err != nil {
+		return err
 	}
 	b.cleared, b.backlogged, b.updated = map[uint32]*table{}, map[*table]bool{}, map[*table]bool{}
 	if err := b.eachWindow(tables, b.route); err != nil {
@@ -91,7 +87,7 @@ func (b *batch) apply() error {
 	if b.to.lead.PgConn().TxStatus() == 'I' {
 		begin = `BEGIN; `
 	}
-	err := exec(b.ctx, b.to.lead, begin+b.tallies.String()+b.ending.String()+
+	err = exec(b.ctx, b.to.lead, begin+b.tallies.String()+b.ending.String()+
 		fmt.Sprintf(`SELECT cleave.advance_stream(%d, '%s', '%s'); `, b.group, b.applied, b.snapshot)+b.commit())
 	if b.loadsMoved {
 		b.loads = nil
@@ -179,7 +175,10 @@ func (b *batch) route(p piece) error {
 }
 
 // The lead transaction's commit, which comes later in the same log, is the one that waits for the standbys.
-const beginPiece = `BEGIN; SET LOCAL synchronous_commit = off; ` + byIndex
+const (
+	beginWorker = `BEGIN; SET LOCAL synchronous_commit = off; `
+	beginPiece  = beginWorker + byIndex
+)
 
 // replace makes the target's rows for a piece's keys equal to the source's. A small piece waits for others.
 func (b *batch) replace(p piece) error {
@@ -232,11 +231,27 @@ func (b *batch) park(p piece) error {
 	return err
 }
 
-// reload reads a whole table again, after a TRUNCATE or a change that fired no trigger.
-func (b *batch) reload(t *table) error {
-	if err := cmp.Or(b.durable(), b.beginLead()); err != nil {
-		return err
+// reloadAmong takes out the tables that it reloads.
+func (b *batch) reloadAmong(tables map[uint32]*table) error {
+	if len(b.reloads) == 0 {
+		return nil
 	}
+	return b.inParallel(func() error {
+		for _, oid := range b.reloads {
+			if t := tables[oid]; t != nil && !b.failed.Load() {
+				delete(tables, oid)
+				if err := b.reload(t); err != nil {
+					return err
+				}
+			}
+		}
+		return nil
+	})
+}
+
+// reload reads a whole table again, after a TRUNCATE or a change that fired no trigger. Until the position has moved each batch does so anew, key
+// or no key, so a worker may commit it. One transaction for thousands of partitions would slow with each lock, and keep DDL waiting.
+func (b *batch) reload(t *table) error {
 	fmt.Fprintf(&b.ending, `SELECT cleave.doubt(%d); `, t.target.OID)
 	var size int64
 	if err := b.from.pool.QueryRow(b.ctx, `SELECT coalesce(pg_table_size($1::oid), 0)`, t.source.OID).Scan(&size); err != nil {
@@ -250,11 +265,12 @@ func (b *batch) reload(t *table) error {
 		fmt.Fprintf(&b.ending, `SET LOCAL lock_timeout = '100ms'; SELECT cleave.keep_captured(%[2]d), cleave.restart_load(%[1]d, %[2]d); SET LOCAL lock_timeout = '1s'; `, b.group, t.target.OID)
 		return nil
 	}
-	return b.withPair(func(source, _ *pgx.Conn) error {
-		_, err := b.pipe(source, beginAt(b.exported)+t.openSource()+t.copyOut("true"),
-			b.to.lead, t.openTarget()+b.emptying(t)+b.inserting(t, t.copyIn()))
+	b.start(func(source, target *pgx.Conn) error {
+		_, err := b.pipe(source, beginAt(b.exported)+t.openSource()+t.copyOut("true")+`COMMIT`,
+			target, beginWorker+t.openTarget()+b.emptying(t)+b.inserting(t, t.copyIn())+b.commit())
 		return err
 	})
+	return nil
 }
 
 // mayReload says whether the batch can copy a table itself. Beyond a trifle, that heeds the operator's limit and the target's disk.

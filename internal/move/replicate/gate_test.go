@@ -187,3 +187,21 @@ func TestTheLastStepOfACopyGivesWayToDDL(t *testing.T) {
 	m.exec(holder, `COMMIT`)
 	m.requireSame()
 }
+
+// The batch fails after its workers have committed, and the table with no key would show a change that was applied twice.
+func TestReloadedTablesCommitOneByOne(t *testing.T) {
+	m := newMove(t, stockSchema, stockRows)
+	m.follow()
+	_ = m.stop()
+	m.write(`TRUNCATE stock, history`, `INSERT INTO history VALUES (1), (1)`)
+	reach, resume := m.stallAt("relay/applied")
+	m.run()
+	reach()
+	require.Zero(t, m.number(m.follower.app, `SELECT count(*) FROM pg_locks JOIN pg_stat_activity USING (pid)
+		WHERE relation IN ('stock'::regclass, 'history'::regclass) AND application_name = 'cleave stream 1'`))
+	m.write(`INSERT INTO history VALUES (1)`)
+	m.run()
+	m.drain()
+	resume()
+	m.requireSame()
+}

@@ -216,9 +216,10 @@ func (s *session) readLoads() error {
 	return nil
 }
 
-func (s *session) queryLoads(db querier) ([]*load, error) {
+// queryLoads reads those of the given tables, or else all.
+func (s *session) queryLoads(db querier, only ...uint32) ([]*load, error) {
 	rows, _ := db.Query(s.ctx, `SELECT relation, generation, phase, filenode, chunk_pages, chunks, coalesce(cleave.is_rewritten(l), false)
-		FROM cleave.loads l WHERE group_id = $1`, s.group)
+		FROM cleave.loads l WHERE group_id = $1 AND coalesce(relation = ANY ($2), true)`, s.group, only)
 	return pgx.CollectRows(rows, pgx.RowToAddrOfStructByPos[load])
 }
 
