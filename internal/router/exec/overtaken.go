@@ -29,7 +29,7 @@ var (
 type bookmarks []*txn.Participant
 
 func (x *Executor) bookmarkRead(r *state.Request, homes []*store.Store, givesWay bool) (b bookmarks) {
-	if !givesWay && (!x.Repeatable(r) || r.OwnTime || !slices.ContainsFunc(r.Reads, x.Tx.MayBeOvertaken) && !(r.SequenceScan && slices.ContainsFunc(r.Sequences, x.Tx.MayBeOvertaken))) ||
+	if !givesWay && (!x.Repeatable(r) || r.OwnTime || !slices.ContainsFunc(r.Reads, x.Tx.MayBeOvertaken) && (!r.SequenceScan || !slices.ContainsFunc(r.Sequences, x.Tx.MayBeOvertaken))) ||
 		slices.ContainsFunc(homes, func(at *store.Store) bool { return x.Pinned[at] != nil && !x.Tx.BegunAt(at) }) ||
 		slices.ContainsFunc(homes, x.Tx.BegunAt) && !x.MayNest(r.Plan) {
 		return nil
