@@ -22,7 +22,7 @@ func (f *Feed) Advice(c *config.Cluster) string {
 	for _, r := range c.Routers {
 		routers = append(routers, r.Addr)
 	}
-	source := "postgres://USER:PASSWORD@" + strings.Join(routers, ",") + "/" + url.PathEscape(c.Database) + "?options=--cleave.store%3D" + f.Store
+	source := "postgres://USER:PASSWORD@" + strings.Join(routers, ",") + "/" + url.PathEscape(c.Database) + "%40" + f.Store
 	var quoted []string
 	for _, name := range f.Publications {
 		quoted = append(quoted, pgx.Identifier{name}.Sanitize())

@@ -34,6 +34,14 @@ const (
 	feedTick              = 250 * time.Millisecond
 )
 
+// storeInName takes a store's name off the end of a database's, and makes an option of it. An older subscriber drops those of its CONNECTION.
+func (s *session) storeInName(params map[string]string) {
+	own := s.Cluster.Database
+	if name, ok := strings.CutPrefix(params["database"], own+"@"); ok && !strings.ContainsAny(name, " \\") && name != "" {
+		params["database"], params["options"] = own, params["options"]+" --"+storeSetting+"="+name
+	}
+}
+
 // storeAsked returns the store that a client wants to be passed through to, if any, with the start-up parameters for that.
 func (s *session) storeAsked(params map[string]string) (name string, passed map[string]string) {
 	options, _ := assignments(params["options"]) // whoever takes them reports a mistake

@@ -167,6 +167,9 @@ func (s *session) listening(commit func() error) (err error) {
 	had, err := len(s.Channels), s.sendHeldToCommit()
 	for _, l := range s.Tx.Log {
 		if sub := l.Subscription; sub != nil && sub.Listen && err == nil {
+			if len(s.Channels) == had && !slices.Contains(s.Channels, sub.Channel) { // or it would hear what is on its way to others
+				s.Hub.CatchUp(s.Tx.Context())
+			}
 			err = s.listenOn(sub.Channel)
 		}
 	}

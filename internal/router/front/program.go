@@ -53,6 +53,7 @@ var (
 type call struct {
 	exec.Call
 	s     *session
+	text  string // before any rewrite
 	plain exec.PlainCall
 
 	tries     int        // of its transaction, by the general program
@@ -83,7 +84,7 @@ func (s *session) run(r *state.Request, choose func(*call) program) (string, err
 	if s.Cluster.LogSlow > 0 {
 		defer s.trace(r.Shape, r.SQL)()
 	}
-	c := &call{Call: exec.Call{Request: r}, s: s}
+	c := &call{Call: exec.Call{Request: r}, s: s, text: r.SQL}
 	s.executor.Enter(&c.Call)
 	defer s.executor.Leave(&c.Call)
 	return exec.Run(s.executor, &c.Call, c, choose)
@@ -322,7 +323,7 @@ func (c *call) followOutcome() {
 		return
 	}
 	if e, ok := errors.AsType[*pgconn.PgError](err); ok && r.Rewritten && e.Position != 0 {
-		e.Position = 0 // is not in the client's text
+		e.Position = analyze.PositionIn(c.text, r.Query.SQL, e.Position, e.Message)
 	}
 	c.Err = s.Sequences.ExplainSequences(err)
 }

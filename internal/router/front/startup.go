@@ -71,6 +71,7 @@ func (s *session) logIn(leave *func()) error {
 	if err != nil {
 		return err
 	}
+	s.storeInName(params)
 	user, database := string(wire.CutName([]byte(params["user"]))), string(wire.CutName([]byte(params["database"])))
 	if database == "" {
 		database = user

@@ -32,8 +32,8 @@ type Listener interface {
 type Hub struct {
 	Outside
 
-	stores *store.Set
-	start  sync.Once
+	stores  *store.Set
+	started atomic.Bool
 
 	news, flushed chan struct{} // wake merge
 
@@ -91,12 +91,12 @@ func (h *Hub) Listen(ctx context.Context, channel string, l Listener) error {
 	}
 	h.listeners[channel][l] = false
 	h.mu.Unlock()
-	h.start.Do(func() {
+	if !h.started.Swap(true) {
 		life := h.stores.Context()
 		contain.Keep(life, func() { h.merge(life) })
 		contain.Keep(life, func() { h.watch(life) })
 		go h.stores.Each(life, h.follow)
-	})
+	}
 	began := time.Now()
 	for pause := 200 * time.Microsecond; !h.admit(channel, l, time.Since(began) < sparePatience); pause = min(2*pause, 50*time.Millisecond) {
 		select {

@@ -76,7 +76,6 @@ func signal(c chan struct{}) {
 }
 
 // flush returns once the feed has all that its store had committed when the round began.
-// The store's clock counts as right unless the round trip proves it wrong, and is then corrected by no more than that proves.
 func (h *Hub) flush(ctx context.Context, f *feed, conn *pgx.Conn, round int) error {
 	var theirs int64
 	sent := time.Now().UnixMicro()
@@ -86,9 +85,24 @@ func (h *Hub) flush(ctx context.Context, f *feed, conn *pgx.Conn, round int) err
 	answered := time.Now().UnixMicro()
 	h.mu.Lock()
 	defer h.mu.Unlock()
-	f.flushed, f.ahead = round, theirs-min(max(theirs, sent), answered)
+	f.followClock(theirs, sent, answered)
+	f.flushed = round
 	signal(h.flushed)
 	return nil
+}
+
+// followClock takes a reading of the store's clock, between two of the router's.
+// The store's counts as right unless that proves it wrong, and is then corrected by no more than that proves.
+func (f *feed) followClock(theirs, sent, answered int64) {
+	ahead := theirs - min(max(theirs, sent), answered)
+	for i := range f.heard {
+		for _, at := range []*int64{&f.heard[i].stamp, &f.heard[i].claimed} {
+			if *at > theirs+answered-sent { // it was read before the clock was set back
+				*at += ahead - f.ahead
+			}
+		}
+	}
+	f.ahead = ahead
 }
 
 // merge passes notifications on, a round at a time.
@@ -142,7 +156,7 @@ func (h *Hub) forsake() {
 // CatchUp returns once the listeners have been given what was committed before the call, in every store that answers.
 // One round fetches that, and the next passes on whatever had no stamp.
 func (h *Hub) CatchUp(ctx context.Context) {
-	if h.awaitRound(ctx) {
+	if h.started.Load() && h.awaitRound(ctx) {
 		h.awaitRound(ctx)
 	}
 }

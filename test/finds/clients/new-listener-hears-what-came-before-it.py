@@ -1,9 +1,7 @@
 #!/usr/bin/python3
-# Expected to fail, by a race.
 """A notification is acknowledged, and only then does a session send LISTEN. In PostgreSQL it never hears that one. Through a router it does about a third of the
 time, if another session there listens on the channel. A worker that listens, asks for a job's answer and waits can so take the last job's. There is no fault. Breaks T1 and E3.
-Cause: Listen in internal/router/notify/hub.go adds the listener at once, and deliver gives it whatever the hub still has on its way. Only a session
-that already has a channel catches up first, in awaitClient. CONTROL=1 has no other listener."""
+CONTROL=1 has no other listener."""
 import pathlib
 import sys
 

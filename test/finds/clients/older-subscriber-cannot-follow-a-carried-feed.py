@@ -1,8 +1,7 @@
 #!/usr/bin/python3
-# Expected to fail.
-"""A subscriber of PostgreSQL 15 to 18 from before 15.16, 16.12, 17.8 and 18.2 sends options of its own in place of those in its CONNECTION. That is the only way to name a store, so
+"""A subscriber of PostgreSQL 15 to 18 from before 15.16, 16.12, 17.8 and 18.2 sends options of its own in place of those in its CONNECTION. That was the only way to name a store, so
 the line that --carry-feeds prints leads such a subscriber to the first store. The line succeeds, and the subscription never gets another change of the group. Breaks F1 and F3.
-Cause: session.storeAsked in internal/router/front/feeds.go, and Feed.Advice in internal/move/feed/advice.go, go by options alone. The script logs in as such a subscriber does, so
+The script logs in as such a subscriber does, so
 that it needs no older PostgreSQL. CONTROL=1 adds its options to the given ones, as later versions do."""
 import pathlib
 import re

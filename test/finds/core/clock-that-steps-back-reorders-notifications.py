@@ -1,9 +1,10 @@
 #!/usr/bin/python3
 # Expected to fail, by a race.
-"""One client notifies in one store and then in another, and the first of those stores has its wall clock set back. A listener whose router is slow
+"""One client notifies in one store and then in another, and one of those stores has its wall clock set back or forward. A listener whose router is slow
 meanwhile hears them in the opposite order. Breaks E3 and T17.
 
 A commit is stamped by its store's wall clock, and the hub corrects that by the offset that it finds later (flush in internal/router/notify/order.go).
+It can tell that a stamp is from before a step only if that lies in the future, so a long step back is followed, and a step forward is not.
 It needs libfaketime. CONTROL=1 leaves the clock alone.
 """
 import glob
@@ -32,18 +33,18 @@ with tempfile.NamedTemporaryFile("w") as clock, cluster("shared,s1", nodes=1) as
     connect(dsns[0]).execute("CREATE TABLE orders (n int); CREATE TABLE invoices (n int)")
     c.split("g", "orders", "s1")
     rounds = []
-    for step in 10, 20, 30:
+    for first, second, clock_at in [("orders", "invoices", -10), ("orders", "invoices", -20), ("orders", "invoices", -30), ("invoices", "orders", 0)]:
         heard: list[str] = []
         try:
             with connect(dsns[0]) as writer, connect(dsns[1]) as listener:
                 listener.add_notify_handler(lambda n: heard.append(n.payload))
                 listener.execute("LISTEN news")
                 c.pause("router-2")
-                writer.execute("INSERT INTO orders SELECT 1 FROM pg_notify('news', 'ordered')")
-                writer.execute("INSERT INTO invoices SELECT 1 FROM pg_notify('news', 'billed')")
+                writer.execute(f"INSERT INTO {first} SELECT 1 FROM pg_notify('news', 'ordered')")
+                writer.execute(f"INSERT INTO {second} SELECT 1 FROM pg_notify('news', 'billed')")
                 if not CONTROL:
                     with open(clock.name, "r+") as file:
-                        file.write(f"-{step}\n")
+                        file.write(f"{clock_at:+} \n")
                 c.resume()
                 deadline = time.monotonic() + 30
                 while len(heard) < 2 and time.monotonic() < deadline:

@@ -40,7 +40,7 @@ def across_a_gap(store: str, sql: str, direct: bool = False) -> str:
     listener = Listener()
     c.pause("router-1")
     direct_conn = connect(dsns[store])
-    direct_conn.execute("SELECT pg_terminate_backend(pid, 60000) FROM pg_stat_activity WHERE query ~ '^LISTEN|^SELECT .extract.epoch|FROM cleave.notified.$'")
+    until(lambda: not answer(direct_conn, "SELECT pg_terminate_backend(pid) FROM pg_stat_activity WHERE query ~ '^LISTEN|^SELECT .extract.epoch|FROM cleave.notified.$'"))
     until(lambda: "ERROR" not in answer(direct_conn if direct else writer, sql))
     c.resume()
     return listener.fate(store)
