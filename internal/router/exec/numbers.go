@@ -85,7 +85,7 @@ func refuseCatalogOIDs(r *state.Request) error {
 // keepToFirstStore refuses a statement that uses what only the first store has, beside another store's tables.
 func (x *Executor) keepToFirstStore(r *state.Request, homes []*store.Store) error {
 	for _, p := range x.Tx.Participants() {
-		if r.State.AsksIfWrote && p.Writer {
+		if r.State.AsksIfWrote && (p.Writer || p.Locker) { // a row's lock takes an id too
 			homes = append(homes, p.Store)
 		}
 	}

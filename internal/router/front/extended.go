@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"errors"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/jackc/pgx/v5/pgconn"
@@ -253,11 +254,16 @@ func (s *session) bindInStore(p *portal) error {
 	if p.participant != nil || p.tag != "" {
 		return nil
 	}
-	if st.Plan == nil || st.Kind != analyze.Select || len(st.Writes) > 0 || st.State.SetsLocally || s.spans(st.Statement).function {
+	if st.Plan == nil || st.Kind != analyze.Select || len(st.Writes) > 0 || st.State.SetsLocally || s.spans(st.Statement).function && !onlyLooks(st.Plan) {
 		if err := s.countAsQuery(st); err != nil || st.description != nil || st.Plan == nil || st.Kind < analyze.Select || st.Kind > analyze.Merge {
 			return err
 		}
 		return s.describeStatement(st) // it may never run, so nothing else would find its errors
+	}
+	if st.description == nil && st.Params > 0 && routine.MayBeTied(st.Plan) {
+		if err := s.settleTypes(p); err != nil {
+			return err
+		}
 	}
 	r := state.Request{Statement: st.Statement, Sent: st.source, Query: p.query, Portal: wire.Portal{Name: p.storeName(), MaxRows: 1, BindOnly: true}}
 	_, err := s.dispatch(&r)
@@ -268,6 +274,9 @@ func (s *session) bindInStore(p *portal) error {
 	}
 	return err
 }
+
+// onlyLooks says whether a query's functions go by its own snapshot and have no effect, so that a router can run them at the Bind.
+func onlyLooks(p *analyze.Plan) bool { return !p.State.Volatile && !p.MayWrite }
 
 // readArguments reads a Bind from after the portal's name, and returns the statement's name. A message that is borrowed must be copied.
 func (p *portal) readArguments(f *wire.Fields, borrowed bool) (name []byte) {
@@ -437,7 +446,7 @@ func (s *session) runPortal(p *portal, r *state.Request) (tag string, err error)
 	case p.tag != "" && r.Kind == analyze.Select && p.participant == nil: // in a store, MOVE may have taken it back
 		return "SELECT 0", nil
 	case p.tag != "" && r.Kind != analyze.Select:
-		return "", sqlstate.Errorf(sqlstate.NotInState, "portal %q cannot be run", p.name)
+		return s.runFinished(p)
 	case p.participant != nil:
 		more := func() (string, error) {
 			return s.executor.Resume(p.participant, wire.Portal{Name: p.storeName(), MaxRows: r.Portal.MaxRows})
@@ -460,6 +469,20 @@ func (s *session) runPortal(p *portal, r *state.Request) (tag string, err error)
 		p.tag = tag
 	}
 	return tag, err
+}
+
+// runFinished has no more rows for a command that returns them, and refuses any other.
+func (s *session) runFinished(p *portal) (string, error) {
+	if err := s.describeStatement(p.statement); err != nil {
+		return "", err
+	}
+	if p.statement.description.Rows == nil || p.tag == state.SentTag || p.tag == deferral.HoleTag {
+		return "", sqlstate.Errorf(sqlstate.NotInState, "portal %q cannot be run", p.name)
+	}
+	if command := strings.TrimRight(p.tag, "0123456789"); command != p.tag {
+		return command + "0", nil
+	}
+	return p.tag, nil
 }
 
 // storeName is the portal's name in a store, where it has one only if it runs with a row limit.

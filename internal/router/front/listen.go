@@ -165,11 +165,11 @@ func (s *session) listen(r *state.Request) (string, error) {
 // listening has the session on the transaction's channels while it commits, so that it hears its own notifications.
 func (s *session) listening(commit func() error) (err error) {
 	had, err := len(s.Channels), s.sendHeldToCommit()
+	if slices.ContainsFunc(s.Tx.Log, s.joinsOthers) { // or it would hear what is on its way to them
+		s.Hub.CatchUp(s.Tx.Context())
+	}
 	for _, l := range s.Tx.Log {
 		if sub := l.Subscription; sub != nil && sub.Listen && err == nil {
-			if len(s.Channels) == had && !slices.Contains(s.Channels, sub.Channel) { // or it would hear what is on its way to others
-				s.Hub.CatchUp(s.Tx.Context())
-			}
 			err = s.listenOn(sub.Channel)
 		}
 	}
@@ -185,6 +185,11 @@ func (s *session) listening(commit func() error) (err error) {
 		s.unlisten(s.Channels[had])
 	}
 	return err
+}
+
+func (s *session) joinsOthers(l state.Logged) bool {
+	sub := l.Subscription
+	return sub != nil && sub.Listen && s.Hub.Carries(sub.Channel) && !slices.Contains(s.Channels, sub.Channel)
 }
 
 func (s *session) listenOn(channel string) error {

@@ -32,8 +32,8 @@ type Listener interface {
 type Hub struct {
 	Outside
 
-	stores  *store.Set
-	started atomic.Bool
+	stores *store.Set
+	start  sync.Once
 
 	news, flushed chan struct{} // wake merge
 
@@ -55,6 +55,7 @@ type feed struct {
 	store    *store.Store
 	channels map[string]bool // that its connection listens on
 	changed  map[string]bool // those that may have got their first listener since, or lost their last
+	changing map[string]bool // those of the commands that it is running
 	wake     context.CancelFunc
 	lost     chan struct{}
 
@@ -91,12 +92,12 @@ func (h *Hub) Listen(ctx context.Context, channel string, l Listener) error {
 	}
 	h.listeners[channel][l] = false
 	h.mu.Unlock()
-	if !h.started.Swap(true) {
+	h.start.Do(func() {
 		life := h.stores.Context()
 		contain.Keep(life, func() { h.merge(life) })
 		contain.Keep(life, func() { h.watch(life) })
 		go h.stores.Each(life, h.follow)
-	}
+	})
 	began := time.Now()
 	for pause := 200 * time.Microsecond; !h.admit(channel, l, time.Since(began) < sparePatience); pause = min(2*pause, 50*time.Millisecond) {
 		select {
@@ -106,6 +107,18 @@ func (h *Hub) Listen(ctx context.Context, channel string, l Listener) error {
 		}
 	}
 	return nil
+}
+
+// Carries says whether a notification on a channel may be on its way.
+func (h *Hub) Carries(channel string) bool {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	for _, f := range h.feeds {
+		if f.channels[channel] || f.changing[channel] || slices.ContainsFunc(f.heard, func(n heard) bool { return n.Channel == channel }) {
+			return true
+		}
+	}
+	return false
 }
 
 // Unlisten takes l off a channel, or off all if channel is empty.
@@ -282,7 +295,7 @@ func (h *Hub) changesOf(f *feed) (script string, added []string) {
 			delete(f.channels, channel)
 		}
 	}
-	f.changed = map[string]bool{}
+	f.changing, f.changed = f.changed, map[string]bool{}
 	return sql.String(), added
 }
 

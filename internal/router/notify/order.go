@@ -156,7 +156,7 @@ func (h *Hub) forsake() {
 // CatchUp returns once the listeners have been given what was committed before the call, in every store that answers.
 // One round fetches that, and the next passes on whatever had no stamp.
 func (h *Hub) CatchUp(ctx context.Context) {
-	if h.started.Load() && h.awaitRound(ctx) {
+	if h.awaitRound(ctx) {
 		h.awaitRound(ctx)
 	}
 }

@@ -1,8 +1,7 @@
 #!/usr/bin/python3
-# Expected to fail.
 """A transaction locks a moved table's row FOR UPDATE, which gives it an id. pg_current_xact_id_if_assigned() then returns NULL through a router.
 After a write it is refused with 0A000. There is no fault. Breaks T1 and E5.
-Cause: keepToFirstStore in internal/router/exec/numbers.go goes by the participants that have written, and not by those that have locked. CONTROL=1 updates the row."""
+CONTROL=1 updates the row."""
 import pathlib
 import sys
 

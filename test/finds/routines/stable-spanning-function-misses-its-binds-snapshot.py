@@ -1,8 +1,6 @@
 #!/usr/bin/python3
-# Expected to fail.
 """A client binds a query of a STABLE function that reads two stores, changes a row, and then fetches from the portal, as with asyncpg's cursors.
 PostgreSQL shows the rows as of the Bind. Through a router the portal shows the later change. There is no fault. Breaks W2 and T1.
-Cause: bindInStore in internal/router/front/extended.go opens no portal for a function that spans stores, so it takes its snapshot at the first Execute.
 CONTROL=1 binds the function's query itself."""
 import pathlib
 import sys
@@ -11,7 +9,7 @@ from pair import pair
 from rig import CONTROL
 
 sys.path.insert(0, str(pathlib.Path(__file__).resolve().parents[1] / "clients"))
-from wire import SYNC, Client, bind, execute, parse, query
+from wire import SYNC, Client, bind, describe, execute, parse, query
 
 JOIN = "SELECT qty * price FROM a_lines JOIN b_products USING (id)"
 SCHEMA = f"""CREATE TABLE a_lines (id int PRIMARY KEY, qty int); CREATE TABLE b_products (id int PRIMARY KEY, price int);
@@ -24,6 +22,6 @@ with pair(SCHEMA, s2="") as p:
     for client in (ours, theirs):
         for step in STEPS:
             client.ask(step)
-    if (got := ours.ask(execute("p") + SYNC))[0] != "ERROR 0A000":
-        p.judge("the portal's rows", theirs.ask(execute("p") + SYNC), got)
+    for step in execute("p", 1) + SYNC, execute("p") + SYNC, query("ROLLBACK"), parse("SELECT * FROM totals()") + bind() + describe() + SYNC:
+        p.judge("the portal's rows", theirs.ask(step), ours.ask(step))
     p.finish()
