@@ -260,10 +260,8 @@ func (s *session) bindInStore(p *portal) error {
 		}
 		return s.describeStatement(st) // it may never run, so nothing else would find its errors
 	}
-	if st.description == nil && st.Params > 0 && routine.MayBeTied(st.Plan) {
-		if err := s.settleTypes(p); err != nil {
-			return err
-		}
+	if err := s.readyPortal(p); err != nil {
+		return err
 	}
 	r := state.Request{Statement: st.Statement, Sent: st.source, Query: p.query, Portal: wire.Portal{Name: p.storeName(), MaxRows: 1, BindOnly: true}}
 	_, err := s.dispatch(&r)
@@ -273,6 +271,20 @@ func (s *session) bindInStore(p *portal) error {
 		p.participant = r.RanAt
 	}
 	return err
+}
+
+// readyPortal comes before a portal's statement may run.
+func (s *session) readyPortal(p *portal) error {
+	st := p.statement
+	if len(st.text) > analyze.NoTurn && p.participant == nil {
+		if err := s.awaitTurn(st.text); err != nil {
+			return err
+		}
+	}
+	if st.description == nil && st.Params > 0 && routine.MayBeTied(st.Plan) {
+		return s.settleTypes(p)
+	}
+	return nil
 }
 
 // onlyLooks says whether a query's functions go by its own snapshot and have no effect, so that a router can run them at the Bind.
@@ -358,8 +370,8 @@ func (s *session) execute(f *wire.Fields) error {
 		return s.fetchCursor(string(name), maxRows)
 	}
 	st := p.statement
-	if st.description == nil && st.Plan != nil && st.Params > 0 && routine.MayBeTied(st.Plan) {
-		if err := s.settleTypes(p); err != nil {
+	if st.Plan != nil && (st.description == nil && st.Params > 0 || len(st.text) > analyze.NoTurn) {
+		if err := s.readyPortal(p); err != nil {
 			return err
 		}
 	}
@@ -369,11 +381,6 @@ func (s *session) execute(f *wire.Fields) error {
 		s.NoRows(&r)
 		s.Out.Message('I', nil)
 		return nil
-	}
-	if len(st.text) > analyze.NoTurn && p.participant == nil {
-		if err := s.awaitTurn(st.text); err != nil {
-			return err
-		}
 	}
 	if st.Kind != analyze.CopyIn { // whose data comes first, and makes a Sync ahead of it void
 		r.Next, _, _ = s.in.Peek() // the next read reports any error
