@@ -19,10 +19,7 @@ import (
 	"cleave/internal/store"
 )
 
-const (
-	maxDeferred     = 256 // statements
-	maxDeferredSize = 64 << 10
-)
+const maxDeferred = 256 // statements
 
 // hotUse is what the hot-row path has found out about a request.
 type hotUse struct {
@@ -318,7 +315,7 @@ func (d *Deferral) obstacle(r *state.Request) shape.Obstacle {
 		return shape.ErrTimeWord
 	case r.Portal.MaxRows > 0 && d.use.Returns:
 		return shape.ErrRowLimit
-	case len(d.items) >= maxDeferred || size(d.use.query.Params) > maxDeferredSize:
+	case len(d.items) >= maxDeferred || !d.makeRoom(d.use.query.Params):
 		return shape.ErrTooLarge
 	}
 	return ""
@@ -328,13 +325,6 @@ func (d *Deferral) obstacle(r *state.Request) shape.Obstacle {
 func (d *Deferral) mayBeReadOnly() bool {
 	return strings.Contains(strings.ToLower(d.Tx.Begin), "only") ||
 		slices.ContainsFunc(d.Tx.Log, func(l state.Logged) bool { return slices.Contains(l.Locals, "default_transaction_read_only") })
-}
-
-func size(values [][]byte) (n int) {
-	for _, v := range values {
-		n += len(v)
-	}
-	return n
 }
 
 func (d *Deferral) rehearse(r *state.Request) (answer, error) {

@@ -69,6 +69,8 @@ type Deferral struct {
 type postponed struct {
 	waiting *state.Request // for which MakeWay is running what is deferred
 
+	ownBytes, sharedBytes int // see makeRoom
+
 	items  []*deferred
 	seen   []batch.Seen
 	queue  batch.Txn
@@ -253,6 +255,7 @@ func (d *Deferral) End(committed bool) {
 	d.endUnqueued()
 	d.endUnseen()
 	d.leaveDoor()
+	d.leaveRoom()
 	if d.resume != nil {
 		d.resume()
 	}

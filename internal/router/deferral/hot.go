@@ -28,6 +28,8 @@ import (
 type HotRows struct {
 	*state.Shared
 
+	sharedBytes atomic.Int64 // see makeRoom
+
 	// A store feels all routers together, so each has its share of these.
 	crowd     int // transactions at once that make a rush, in which a connection for each would be felt
 	pipelines int // of one lane at once, which spare a rehearsal the wait for a whole round trip before its own
