@@ -14,8 +14,8 @@ import (
 // longer than the lease lasts, while the primary still answers a ping. Nothing but the choice of a queue rests on it.
 type Contact struct {
 	pinging  atomic.Bool
-	answered atomic.Pointer[time.Time] // when the last such ping was sent
-	starved  atomic.Pointer[time.Time] // when this process last woke late for one
+	answered atomic.Pointer[time.Time] // when it last did
+	starved  atomic.Pointer[time.Time] // when such an answer was last slow, or this process woke late
 }
 
 // Holds says whether the store is up, or has lately answered this process. It does not wait, and is to be called often.
@@ -30,7 +30,7 @@ func (c *Contact) Holds(s *Store) bool {
 	within := func(at *time.Time, span time.Duration) bool { return at != nil && time.Since(*at) < span }
 	lasts := timing.Lease
 	if within(c.starved.Load(), timing.OverloadAfter) {
-		lasts *= 2
+		lasts *= 3
 	}
 	return up || g.ctx.Err() == nil && (within(c.answered.Load(), lasts) || within(&g.sent, lasts))
 }
@@ -38,16 +38,17 @@ func (c *Contact) Holds(s *Store) bool {
 func (c *Contact) ping(g *Grant) {
 	defer c.pinging.Store(false)
 	sent := time.Now()
-	ctx, cancel := context.WithTimeout(g.Context(), 2*timing.Lease)
+	ctx, cancel := context.WithTimeout(g.Context(), timing.OverloadAfter)
 	defer cancel()
-	next := contain.AfterFunc(timing.RenewEvery, func() {
-		if now := time.Now(); now.Sub(sent) > timing.RenewEvery*3/2 {
+	noteLate := func(due time.Time) {
+		if now := time.Now(); now.Sub(due) > timing.RenewEvery/2 {
 			c.starved.Store(&now)
 		}
-	})
-	defer next.Stop()
+	}
+	defer contain.AfterFunc(timing.RenewEvery, func() { noteLate(sent.Add(timing.RenewEvery)) }).Stop()
 	if g.Pool.Ping(ctx) == nil {
-		c.answered.Store(&sent)
+		c.answered.Store(new(time.Now()))
+		noteLate(sent)
 	}
 	sleep.For(ctx, 2*timing.RenewEvery-time.Since(sent))
 }

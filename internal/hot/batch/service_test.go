@@ -26,6 +26,17 @@ func TestABatchWaitsForTheFirstCatalog(t *testing.T) {
 	require.Equal(t, pending, m.fate)
 }
 
+func TestAMemberThatHasWaitedLongOutlastsOneLateBatch(t *testing.T) {
+	t.Parallel()
+	m := &member{call: &call{arrived: time.Now().Add(-store.HoldLimit)}}
+	r := &run{Service: idleService(), members: []*member{m}}
+	r.diagnose(context.DeadlineExceeded)
+	require.Equal(t, pending, m.fate)
+	m.stalled = m.arrived
+	r.diagnose(context.DeadlineExceeded)
+	require.Equal(t, refused, m.fate)
+}
+
 func TestATurnGoesOnlyToABatchThatHasNotEnded(t *testing.T) {
 	t.Parallel()
 	s, live, ended := idleService(), &queue.Batch{}, &queue.Batch{}

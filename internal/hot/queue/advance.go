@@ -106,7 +106,7 @@ func (a *advance) serve(t *txn) {
 	for _, r := range t.rows {
 		a.visit(r)
 	}
-	t.renewByHolders()
+	t.renewByHolders(a.now)
 	if k := t.ticket; k != nil && t.Want == Commit && k.isInterleaved() { // before it can spoil a batch
 		k.passed = true
 	}

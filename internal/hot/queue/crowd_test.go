@@ -82,6 +82,18 @@ func TestALineThatMovesKeepsItsWaiters(t *testing.T) {
 	assert.InDelta(t, 198, c.served["quiet"], 2)
 }
 
+// Those who give up on a claim, like those who pass a ticket, fail its transaction.
+func TestOthersWaitForOneThatIsInALineThatMoves(t *testing.T) {
+	t.Parallel()
+	const waiter, rival = 1 << 20, 1<<20 + 1
+	c := newRush(t, 100*time.Millisecond, map[string]int{"hot": 100})
+	c.rows[waiter] = "hot"
+	c.Ask(c.now, waiter, Request{Want: Claim, Rows: []string{"key"}})
+	c.run(time.Millisecond)
+	c.Ask(c.now, rival, Request{Want: Claim, Rows: []string{"key"}, Late: true})
+	c.run(5 * time.Second)
+}
+
 func TestALineGetsShortAheadOfAFlipAndItsRowStaysBusy(t *testing.T) {
 	t.Parallel()
 	for _, keeps := range []time.Duration{5 * time.Millisecond, 20 * time.Millisecond, 50 * time.Millisecond} {

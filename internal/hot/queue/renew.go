@@ -52,11 +52,15 @@ func renewFirst(now time.Time, tickets []*txn) {
 	}
 }
 
-// renewByHolders is for a transaction that waits.
-func (t *txn) renewByHolders() {
+// renewByHolders is for a transaction that waits. A line that moves renews it too, unless another of its rows is stuck.
+func (t *txn) renewByHolders(now time.Time) {
 	for _, r := range t.rows {
-		if r.heldByOthers(t) {
-			t.renew(r.renewed)
+		if !r.heldByOthers(t) {
+			continue
+		}
+		t.renew(r.renewed)
+		if changed := r.heldSince(); changed.Sub(later(t.since, t.renewed)) > longHold && !slices.ContainsFunc(t.rows, func(r *row) bool { return r.occupied || r.isStuck(t, now) }) {
+			t.renew(changed)
 		}
 	}
 }

@@ -1,5 +1,5 @@
 #!/usr/bin/python3
-"""While a row's holders are far behind, a checkout waits at its first write. A cancel must fail that statement."""
+"""While a flip is waiting and a row's holders are far behind, a checkout waits at its first write. A cancel must fail that statement."""
 import threading
 import time
 from concurrent.futures import ThreadPoolExecutor, wait
@@ -18,11 +18,14 @@ def shop() -> None:
             placed.append([answer(conn, sql) for sql in (SELL, "COMMIT")])
 
 
-with cluster("shared,s1", nodes=1, routers=1) as c, ThreadPoolExecutor(CLIENTS + 1) as pool:
+with cluster("shared,s1", nodes=1, routers=1) as c, ThreadPoolExecutor(CLIENTS + 2) as pool:
     dsn, done, placed, got = c.routers()[0], threading.Event(), [], []
     db = connect(dsn)
     db.execute(STOCK + "CREATE TABLE orders (id bigserial PRIMARY KEY)")
     c.split("stock", "stock", "s1", finish=False)
+    clerk = connect(dsn)
+    clerk.execute("BEGIN; DELETE FROM stock WHERE id = 0")  # which keeps the flip waiting
+    pool.submit(c, "reverse", "stock", check=False)
     clients, deadline = [pool.submit(shop) for _ in range(CLIENTS)], time.monotonic() + 40
     try:
         while len(placed) < 4 * CLIENTS and time.monotonic() < deadline:
@@ -38,6 +41,7 @@ with cluster("shared,s1", nodes=1, routers=1) as c, ThreadPoolExecutor(CLIENTS +
             time.sleep(0.05)
     finally:
         done.set()
+        clerk.close()
     for client in clients:
         client.result()
     assert got, "no checkout waited"
