@@ -29,14 +29,14 @@ func (r *Recorder) Definitions(application string, s analyze.Statement, before T
 			continue
 		}
 		oid, _ := strconv.ParseUint(use[1], 10, 32)
-		if rel := in.Relation(uint32(oid)); rel != nil && row[2] == nil {
-			used = append(used, rel.Root)
-		}
-		for _, f := range in.FunctionsNamed(string(row[2])) {
-			if f.OID == uint32(oid) {
-				plan := plans.Routine(f, s.Path)
+		if string(row[2]) == "t" {
+			all := in.AllFunctions()
+			if i := slices.IndexFunc(all, func(f *catalog.Function) bool { return f.OID == uint32(oid) }); i >= 0 {
+				plan := plans.Routine(all[i], s.Path)
 				used = slices.Concat(used, plan.Reads, plan.Writes, plan.Sequences)
 			}
+		} else if rel := in.Relation(uint32(oid)); rel != nil {
+			used = append(used, rel.Root)
 		}
 	}
 	if reads := names(used); len(reads) > 0 {

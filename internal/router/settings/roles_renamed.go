@@ -83,7 +83,7 @@ func (k *Keeper) confirmRole(name string) error {
 		if seen, _ := k.followed.Load(roleIn{at, name}); at.Index == 0 || seen == v {
 			continue
 		}
-		if err := k.ask(at, `SELECT cleave.require_role($1, $2)`, []any{name, v.id}, nil); err == nil {
+		if err := k.ask(at, `SELECT cleave.require_role($1, $2, $3)`, []any{k.Token(), name, v.id}, nil); err == nil {
 			k.followed.Store(roleIn{at, name}, v)
 		} else if !errors.Is(err, errDown) {
 			return err

@@ -186,7 +186,7 @@ func (c *Conn) QueueReset(s *Settings) (settled func()) {
 	}
 	for _, name := range s.custom {
 		if setting, ok := strings.CutPrefix(name, RoleID); ok && s.values[name] != "0" && s.values[name] != Defined {
-			c.QueueSilent(new(wire.Text(`SELECT cleave.require_role($1, $2)`, s.values[setting], s.values[name])))
+			c.QueueSilent(new(wire.Text(`SELECT cleave.require_role($1, $2, $3)`, c.token(), s.values[setting], s.values[name])))
 		}
 	}
 	for _, q := range Assignments(s.values, false) {

@@ -61,10 +61,11 @@ BEGIN
 END $$;
 
 -- Comes before a connection takes a session's role by name. The id is that role's OID in the first store.
-CREATE FUNCTION cleave.require_role(named name, id oid) RETURNS void LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
+CREATE FUNCTION cleave.require_role(given text, named name, id oid) RETURNS void LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
 DECLARE
     here oid := to_regrole(quote_ident(named));
 BEGIN
+    PERFORM cleave.require_token(given);
     IF (SELECT first FROM cleave.meta) AND here IS DISTINCT FROM id
         OR EXISTS (SELECT FROM cleave.shared_roles WHERE (in_first = id) <> (role IS NOT DISTINCT FROM here))
     THEN

@@ -31,13 +31,13 @@ BEGIN
 END $$;
 
 -- The permanent relations and functions that the session's temporary relations depend on, by themselves or by a query, default, trigger or constraint.
-CREATE FUNCTION cleave.temporary_uses(OUT dependent oid, OUT used oid, OUT function name) RETURNS SETOF record
-LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp SET jit = off AS $$
+CREATE FUNCTION cleave.temporary_uses(OUT dependent oid, OUT used oid, OUT is_function boolean) RETURNS SETOF record
+LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp SET jit = off AS $$
 BEGIN
     IF pg_my_temp_schema() = 0 THEN
         RETURN;
     END IF;
-    RETURN QUERY SELECT d.objid, d.refobjid, (SELECT proname FROM pg_proc WHERE (tableoid, oid) = (d.refclassid, d.refobjid))
+    RETURN QUERY SELECT d.objid, d.refobjid, d.refclassid = 'pg_proc'::regclass
     FROM pg_depend own,
         LATERAL (SELECT own.classid, own.objid UNION SELECT classid, objid FROM pg_depend WHERE (refclassid, refobjid) = (own.classid, own.objid)) part,
         LATERAL (SELECT * FROM pg_depend WHERE (classid, objid) = (part.classid, part.objid) OFFSET 0) d

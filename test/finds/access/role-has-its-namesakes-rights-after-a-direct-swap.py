@@ -1,5 +1,5 @@
 #!/usr/bin/python3
-"""Two roles swap names on a direct connection to the first store. Until another store follows, within 5 s, SET ROLE takes the other role's rights there.
+"""Two roles swap names on a direct connection to the first store. SET ROLE must not take the other role's rights in a store that has yet to follow.
 No event trigger tells a router of a change to roles. CONTROL=1 swaps them through a router."""
 import pathlib
 import sys

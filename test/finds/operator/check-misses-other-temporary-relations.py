@@ -1,6 +1,5 @@
 #!/usr/bin/python3
-"""Each of these temporary relations is in steady use before a move. check and flip pass, and each then fails with 0A000. Breaks T2. Other inputs of what 0b64584c fixed.
-Cause: definedBy in internal/move/check/temporary.go knows only a view and LIKE, and Recorder.Definition in internal/move/traffic/recorder.go needs a named table."""
+"""Each of these temporary relations is in steady use before a move, and would fail with 0A000 after the flip. check must name every one."""
 import pathlib
 import sys
 import time
@@ -33,6 +32,7 @@ with cluster(nodes=1, routers=1) as c:
         time.sleep(0.5)
     c("move", "orders", "--to", "s1")
     if (flip := c("flip", "orders", check=False)).returncode:
-        verdict("temporary" in flip.stderr, flip.stderr)
+        report = c("check", "orders", "--to", "s1", "--all", check=False).stdout
+        verdict("temporary" in flip.stderr and report.count("A temporary relation cannot") == len(USES), report)
     after = list(map(run, USES))
     verdict(after == before, f"{before} before the flip, and {after} after it")

@@ -1,7 +1,5 @@
 #!/usr/bin/python3
-"""While a migration that has added a foreign key between stores is open, as for its backfill, no restore point is taken.
-The manual excuses only a store that is down. Breaks R2.
-Cause: holdMovesSQL in internal/ops/recovery/point.go cannot lock cleave.authority and cleave.meta meanwhile."""
+"""While a migration that has added a foreign key between stores is open, as for its backfill, restore points are still taken."""
 import pathlib
 import sys
 
