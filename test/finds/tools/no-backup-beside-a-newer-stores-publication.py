@@ -1,7 +1,7 @@
 #!/usr/bin/python3
 # Expected to fail.
 """The database and cleave's machines have one version of PostgreSQL, and a group has moved to an external store of a newer one. Once that store has
-a publication, every `cleave backup` fails, and asks for a pg_dump as new as the first store's, which it has. CONTROL=1 leaves the publication out.
+a publication, every `cleave backup` fails until pg_bin names a pg_dump as new as that store. CONTROL=1 leaves the publication out.
 
 Breaks R11. Cause: backup.source.writeExtras runs pg_dump on a later store too, if that has a publication or a large object.
 """
