@@ -14,8 +14,10 @@ On one PostgreSQL the listener's session ends with its server, and that is how a
 | A record that runs out | A slow commit can outlast it. |
 | **One lasting row in each store, written before its first commit that may notify** | Chosen. If the new primary lacks it once the router listens there, no router's notification fell in the gap. |
 
-Any dynamic SQL counts as notifying. The row is also written when a router hears the store, which covers direct clients from their second notification. The first store, one with a trigger that notifies,
+Any dynamic SQL counts as notifying. The row is also written when a router hears the store, which covers direct clients from their second notification. The first store, one with a trigger, rule or domain that notifies,
 and any store during an upgrade count as having it. What is left is a direct client whose very first notification in a store falls in a gap. Nothing records that, so the listeners that go on get a warning.
+
+The first form trusted a statement's plan to show every notification. A tester tried 22 forms, and [three escaped](bugs/rules-notification-is-lost-in-a-failover.md).
 
 A store that is down commits nothing, so `LISTEN` goes ahead without it, and its return is judged like a failover. But a router cannot tell that from being cut off, and would then hear nothing for as long as the cut lasts.
 So it goes by the coordinators. If one reaches the store, or none answers, `LISTEN` fails as before, and after 3 s more all listeners are ended.

@@ -21,3 +21,28 @@ So a share does not age while its statement waits for the parser, and nobody is 
 Texts and parameters have separate rooms, since a driver's `Parse` keeps its share while its `Bind` waits. Each has three, by size, so that a short statement is never in line behind a long one.
 
 Go's collector lets the heap double, which would double every figure. A fixed limit would have it run without pause in a router that has many clients. So its limit is 640 MiB, or a quarter above what is in use.
+
+## The trial
+
+One router on three busy cores, with its peak resident memory. The scripts' sizes are raised tenfold, by count and by length. The last four ran under a limit of 3 GiB (`RLIMIT_DATA`), and the others under a watch that would have killed it at 4.
+
+| Load | MiB | Errors |
+| --- | --- | --- |
+| 400 inserts of 240 KiB, one after another | 286 | |
+| 300 of them at once | 504 | |
+| 10 of 1.9 million tokens at once | 891 | |
+| 3 of that size whose `now()` must be rewritten | 1,363 | |
+| 4 clients with parameters of 200 MB | 631 | |
+| 4 with rows of 200 MB, and with 200 MB of short rows | 74 | |
+| 4 with one `CopyData` of 200 MB | 105 | |
+| 8 with 200 MB of notices | 309 | |
+| 30 joins by lists of 50,000 values | 630 | |
+| 30,000 prepared statements of 500 tokens | 409 | `53200` after 6,242. A read has since been charged less. |
+| 40 transactions with 240 KiB and `now()` | 725 | |
+| 8 joins that fetch 90 MB | 802 | |
+| 100 orders that defer 15 MB | 299 | [It first ended the router.](bugs/deferred-writes-fill-the-router.md) |
+| 22 clients with most of these at once | 1,260 | |
+
+A small statement beside them took at most 0.7 s, on cores that were saturated.
+
+Still outside the budget: one notice or error of hundreds of megabytes, a long row that has an application's type in binary or that spanning code reads, and a feed's messages. One shape can keep 64 rewrites, and is charged for one.

@@ -3,6 +3,7 @@ package front
 import (
 	"encoding/hex"
 	"fmt"
+	"slices"
 	"strings"
 
 	"github.com/jackc/pgx/v5"
@@ -14,6 +15,7 @@ import (
 	"cleave/internal/pg/wire"
 	"cleave/internal/router/state"
 	"cleave/internal/sql/analyze"
+	"cleave/internal/sql/catalog"
 	"cleave/internal/store"
 )
 
@@ -32,6 +34,13 @@ func mayNotify(p *analyze.Plan) bool {
 
 // placeNotifications holds a statement's notification, or sends those that must come before its own.
 func (s *session) placeNotifications(r *state.Request) (err error) {
+	if r.Kind == analyze.DDL && s.notifiesForRows(r) {
+		for _, at := range s.Tx.View.Seeded {
+			if err := s.Hub.Foretell(s.Tx.Context(), at); err != nil {
+				return err
+			}
+		}
+	}
 	early := r.Kind == analyze.Notify && s.Tx.KeepsSnapshot() && s.Tx.Frozen == nil // running it would take the snapshots
 	if r.Notifies && !r.Alone && !r.Portal.BindOnly && (early || len(s.Tx.View.Seeded) > 1 && s.Tx.View.Catalog.Notifies) && !s.hasNotified() {
 		if err := s.holdNotification(r); err != nil || r.Notification != "" {
@@ -48,6 +57,17 @@ func (s *session) placeNotifications(r *state.Request) (err error) {
 		}
 	}
 	return s.sendHeld(at)
+}
+
+// notifiesForRows says whether DDL has a call that may notify, such as in a new column's default, which each store makes for its own rows.
+func (s *session) notifiesForRows(r *state.Request) bool {
+	tree, _ := r.Tree() // it has been parsed before
+	return len(s.Tx.View.Seeded) > 1 && (tree.GetAlterTableStmt() != nil || tree.GetAlterDomainStmt() != nil) &&
+		slices.ContainsFunc(analyze.Find[*pg.FuncCall](tree), func(call *pg.FuncCall) bool {
+			schema, name := analyze.SplitName(call.Funcname)
+			overloads := s.CurrentCatalog().Functions(r.Path, schema, name)
+			return overloads == nil || slices.ContainsFunc(overloads, func(f *catalog.Function) bool { return state.MayNotify(s.Planner(), f, r.Path) })
+		})
 }
 
 func (s *session) hasNotified() bool {

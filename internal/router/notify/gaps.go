@@ -13,7 +13,7 @@ import (
 )
 
 // PostgreSQL keeps notifications only in memory, so nothing can replay those of a gap in a store's connection. A listener is told that it has
-// missed some, unless the store is quiet: it is not the first, no table of its own has a trigger that notifies, and it has no row in cleave.notified.
+// missed some, unless the store is quiet: it is not the first, no table of its own has code that notifies, and it has no row in cleave.notified.
 //
 // A router writes that row before it first commits what may notify. So if a store has none once the hub listens again, no router's notification
 // fell in the gap. A direct client's could, if it is the first that the store has ever sent. For that the listener gets a warning.
@@ -25,7 +25,7 @@ const cutOffAfter = 3 * time.Second
 
 // Outside is what the hub asks about a store.
 type Outside struct {
-	HasTriggers func(*store.Store) bool // that may notify, on the tables that it owns
+	HasTriggers func(*store.Store) bool // or rules, on the tables that it owns, or casts, that may notify
 	MayBeUp     func(*store.Store) bool // for other processes
 }
 

@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"cleave/internal/router/txn"
+	"cleave/internal/sql/analyze"
 	"cleave/internal/sql/catalog"
 	"cleave/internal/store"
 )
@@ -20,15 +21,28 @@ func (s *Session) ForetellNotifications(participants ...*txn.Participant) error 
 	return nil
 }
 
-// ownsNotifyingTable says whether a direct client's write of a store may fire a trigger that notifies.
-func (r *Shared) ownsNotifyingTable(at *store.Store) bool {
+// notifiesUnforetold says whether a store has code that may notify when a direct client writes, or with no sign in a statement's plan.
+func (r *Shared) notifiesUnforetold(at *store.Store) bool {
 	v := r.Tracker.Latest()
-	return v.Catalog == nil || v.Catalog.Notifies && slices.ContainsFunc(v.Catalog.Relations, func(rel *catalog.Relation) bool {
-		return v.Place(rel.Root.Group).Store == at && slices.ContainsFunc(rel.Triggers, func(t *catalog.Trigger) bool {
-			does := v.Analyzer.Routine(t.Function, []string{"pg_catalog", rel.Schema, "public"})
-			return t.Function.Schema != "cleave" && (does.Notifies || does.Opaque)
-		})
+	if v.Catalog == nil || !v.Catalog.Notifies {
+		return v.Catalog == nil
+	}
+	may := func(f *catalog.Function) bool {
+		return MayNotify(v.Analyzer, f, []string{"pg_catalog", f.Schema, "public"})
+	}
+	return slices.ContainsFunc(v.Catalog.Operators(catalog.Conversions), may) || slices.ContainsFunc(v.Catalog.Relations, func(rel *catalog.Relation) bool {
+		return v.Place(rel.Root.Group).Store == at && (rel.Rules.Notifies || slices.ContainsFunc(rel.Rules.Functions, may) ||
+			slices.ContainsFunc(rel.Triggers, func(t *catalog.Trigger) bool { return may(t.Function) }))
 	})
+}
+
+// MayNotify says so of a function that a schema names. An extension's casts count as quiet, and its triggers do not.
+func MayNotify(analyzer *analyze.Cache, f *catalog.Function, path []string) bool {
+	if f.Builtin || f.Schema == "cleave" || f.Extension != "" && f.Result != "trigger" {
+		return f.Name == "pg_notify"
+	}
+	does := analyzer.Routine(f, path)
+	return does.Notifies || does.Opaque
 }
 
 // ClaimNotifications comes before the participants commit, and returns what follows that. Listeners will know

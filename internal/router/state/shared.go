@@ -49,7 +49,7 @@ func NewShared(life context.Context, c *config.Cluster, name string) (*Shared, e
 	r := &Shared{Life: life, Cluster: c, Token: c.Token, Tracker: tracker, Stores: tracker.Stores, Samples: trial.NewSamples()}
 	xact.UpgradeStores(r.Stores)
 	r.Pools, r.Hub, r.OIDs = r.NewPools(), notify.NewHub(r.Stores), oidmap.New(r.Stores)
-	r.Hub.HasTriggers = r.ownsNotifyingTable
+	r.Hub.HasTriggers = r.notifiesUnforetold
 	r.Transactions = txn.NewCluster(life, r.Tracker, r.Pools, r.OIDs, r.Token)
 	r.Traffic, r.Versions.Declared = traffic.NewRecorder(), c.RowVersions
 	contain.Keep(life, func() { r.Traffic.Run(life, r.Stores.First()) })

@@ -75,6 +75,9 @@ func (a *analysis) depend(s scope, d catalog.Dependencies, lock bool) {
 	defer func() {
 		a.plan.State.KeysByPID = a.plan.State.KeysByPID || a.plan.BackendPID && a.cache.pidUses().queries(d)
 	}()
+	if d.Notifies {
+		a.notifies()
+	}
 	if d.TableOID {
 		a.needsFirstStore("an OID that a view gives")
 	}

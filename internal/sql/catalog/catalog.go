@@ -19,7 +19,7 @@ type Catalog struct {
 	Resets      []string       // the settings that it may reset; see ResetsIn
 	AsksClient  bool           // stored code may call inet_client_addr, inet_client_port or current_query
 	AsksRole    bool           // a stored expression may read a setting that FollowsRole
-	Notifies    bool           // a function of the application's may send a notification
+	Notifies    bool           // the application's stored code may send a notification
 	TakesLocks  bool           // a function of the application's may take an advisory lock
 	LocksTables bool           // one may run LOCK
 
@@ -220,6 +220,7 @@ type Dependencies struct {
 	Sequences            []*Relation
 	Functions            []*Function
 	Clock                Clock
+	Notifies             bool // by a rule's NOTIFY
 	Spells               bool // it may make a time of a text, which could be 'now'
 	Fixed                bool // cleave.share_time leaves it as it is in every store
 	ClassStatistics      bool // it reads pg_class.reltuples or its like

@@ -1,9 +1,6 @@
 #!/usr/bin/python3
-# Expected to fail.
 """A table has a rule that notifies, as in PostgreSQL's manual. Check passes and it is flipped. Every transaction that writes it and a table of the
 first store then gets 0A000 at COMMIT. Breaks T2 and B2.
-
-A statement's plan does not show the NOTIFY of a rule (internal/sql/analyze/relation.go), so its store is prepared where it should decide.
 
 CONTROL=1 notifies in a trigger instead.
 """

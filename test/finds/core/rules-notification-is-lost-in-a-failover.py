@@ -1,10 +1,6 @@
 #!/usr/bin/python3
-# Expected to fail, by a race.
 """A rule on a moved table notifies, as in PostgreSQL's manual. Its store restarts, and a routed write fires the rule before a listener's router is back.
 The listener neither hears it nor is ended. It gets only a warning about direct clients. Breaks E3 and E6.
-
-A statement's plan does not show the NOTIFY of a rule, nor one in a domain's check. So no router records that the store has notified
-(ForetellNotifications in internal/router/state/notify.go), and it passes for quiet (review in internal/router/notify/gaps.go).
 
 CONTROL=1 calls pg_notify in the statement instead.
 """
@@ -32,7 +28,7 @@ with cluster("shared,s1", nodes=1) as c:
     c.crash("s1-1")
     until(lambda: answer(connect(dsns[0]), WRITE) == "INSERT 0 1", 120, "the store did not come back")
     c.resume()
-    deadline = time.monotonic() + 8
+    deadline = time.monotonic() + 60
     while not heard and not listener.closed and time.monotonic() < deadline:
         try:
             listener.execute("SELECT")

@@ -67,6 +67,15 @@ with cluster("shared,s1,s2,s3", nodes=1) as c:
         CREATE TRIGGER wake AFTER INSERT ON t3 FOR EACH ROW EXECUTE FUNCTION wake()""")
     connect(near).execute("TABLE t3")
     got["a direct client's trigger"] = across_a_gap("s3", "INSERT INTO t3 VALUES (1)", direct=True)
+    writer.execute("DROP FUNCTION wake CASCADE")
+    connect(near).execute("TABLE t3")
+    got["no trigger"] = across_a_gap("s3", "INSERT INTO t3 VALUES (2)")
+    writer.execute("CREATE DOMAIN loud AS int CHECK (pg_notify('jobs', '')::text = '')")
+    connect(near).execute("TABLE t3")
+    got["a domain's check"] = across_a_gap("s3", "INSERT INTO t3 VALUES (3::loud)")
+    writer.execute("DROP DOMAIN loud")
+    answer(writer, "ALTER TABLE t3 ADD note text DEFAULT pg_notify('unheard', '')::text")  # which commits only if that store decides
+    got["a new column's default"] = answer(connect(dsns["s3"]), "SELECT count(*) FROM cleave.notified")
 
     c("dev", "stop", "s1-1", "--dir", c.dir)
     until(lambda: answer((listener := Listener()).conn, "NOTIFY jobs; SELECT") and answer(listener.conn, "SELECT") and listener.heard)
@@ -75,4 +84,4 @@ with cluster("shared,s1,s2,s3", nodes=1) as c:
     got["an outage"] = listener.fate("s1")
 
     kept = "outlasted s1 and heard ['later']"
-    verdict(list(got.values()) == [kept, kept, "ended", "ended", "ended", "ended"], f"{got}")
+    verdict(list(got.values()) == [kept, kept, "ended", "ended", "ended", kept.replace("s1", "s3"), "ended", [(1,)], "ended"], f"{got}")
