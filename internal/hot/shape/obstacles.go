@@ -127,7 +127,7 @@ const (
 	ErrDrifted     Obstacle = "its table was changed on a direct connection"
 )
 
-// The transaction is not `READ COMMITTED`, has over 256 deferred statements or one of over 64 KiB, has changed its modes or run a plain
+// The transaction is not `READ COMMITTED`, has over 256 deferred statements or one of over 64 KiB, finds no [room](deploy.md#a-routers-memory) for them, has changed its modes or run a plain
 // `SET`, or may have deleted a parent of a deferrable key. Or its session has temporary tables, held cursors, advisory locks, or another
 // encoding than `UTF8`.
 const (

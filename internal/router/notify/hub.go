@@ -151,7 +151,7 @@ func (h *Hub) admit(channel string, l Listener, patient bool) bool {
 	var behind []*feed
 	for _, s := range h.stores.All() {
 		switch used := h.inUse(s); {
-		case h.hears(s, channel):
+		case h.hears(s, channel) && (!used || h.feeds[s].reviewed):
 		case used && !h.canDoWithout(s), !used && patient && h.feeds[s] != nil:
 			return false
 		case used && h.feeds[s] != nil:

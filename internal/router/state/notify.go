@@ -24,13 +24,13 @@ func (s *Session) ForetellNotifications(participants ...*txn.Participant) error 
 // notifiesUnforetold says whether a store has code that may notify when a direct client writes, or with no sign in a statement's plan.
 func (r *Shared) notifiesUnforetold(at *store.Store) bool {
 	v := r.Tracker.Latest()
-	if v.Catalog == nil || !v.Catalog.Notifies {
-		return v.Catalog == nil
+	if v.Catalog == nil {
+		return true
 	}
 	may := func(f *catalog.Function) bool {
 		return MayNotify(v.Analyzer, f, []string{"pg_catalog", f.Schema, "public"})
 	}
-	return slices.ContainsFunc(v.Catalog.Operators(catalog.Conversions), may) || slices.ContainsFunc(v.Catalog.Relations, func(rel *catalog.Relation) bool {
+	return slices.ContainsFunc(v.Catalog.Operators(catalog.Conversions), may) || v.Catalog.Notifies && slices.ContainsFunc(v.Catalog.Relations, func(rel *catalog.Relation) bool {
 		return v.Place(rel.Root.Group).Store == at && (rel.Rules.Notifies || slices.ContainsFunc(rel.Rules.Functions, may) ||
 			slices.ContainsFunc(rel.Triggers, func(t *catalog.Trigger) bool { return may(t.Function) }))
 	})

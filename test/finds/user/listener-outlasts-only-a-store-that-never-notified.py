@@ -41,7 +41,7 @@ def across_a_gap(store: str, sql: str, direct: bool = False) -> str:
     c.pause("router-1")
     direct_conn = connect(dsns[store])
     until(lambda: not answer(direct_conn, "SELECT pg_terminate_backend(pid) FROM pg_stat_activity WHERE query ~ '^LISTEN|^SELECT .extract.epoch|FROM cleave.notified.$'"))
-    until(lambda: "ERROR" not in answer(direct_conn if direct else writer, sql))
+    until(lambda: "ERROR" not in str(answer(direct_conn if direct else writer, sql)))
     c.resume()
     return listener.fate(store)
 
@@ -69,6 +69,7 @@ with cluster("shared,s1,s2,s3", nodes=1) as c:
     got["a direct client's trigger"] = across_a_gap("s3", "INSERT INTO t3 VALUES (1)", direct=True)
     writer.execute("DROP FUNCTION wake CASCADE")
     connect(near).execute("TABLE t3")
+    across_a_gap("s3", "TABLE t3", direct=True)  # at which the router looks at the store afresh
     got["no trigger"] = across_a_gap("s3", "INSERT INTO t3 VALUES (2)")
     writer.execute("CREATE DOMAIN loud AS int CHECK (pg_notify('jobs', '')::text = '')")
     connect(near).execute("TABLE t3")
