@@ -40,7 +40,7 @@ CREATE TRIGGER stamp BEFORE UPDATE ON stock FOR EACH ROW EXECUTE FUNCTION stamp(
 """ + f"INSERT INTO stock SELECT generate_series(1, 60), {option('STOCK', 300)}, 0;" + "".join(f"CREATE TABLE t{t} (id int PRIMARY KEY, n bigint NOT NULL, note text);" for t in range(TABLES))
 GROUPS = {"inventory": "stock,reservations", "orders": "orders,order_lines", "billing": "invoices",
           **{f"g{g}": ",".join(f"t{t}" for t in range(g, TABLES, 7)) for g in range(6)}}
-STORES = ["shared", "s1", "s2", "s3"]
+STORES = ["shared", "s1", "s2", "s3", "s4"][:5 if option("SLOW") else 4]
 WAITS = """SELECT pid, application_name, state, wait_event, round(extract(epoch FROM clock_timestamp() - state_change), 2), pg_blocking_pids(pid),
     round(extract(epoch FROM clock_timestamp() - backend_start), 1), left(query, 110) FROM pg_stat_activity WHERE state <> 'idle' AND backend_type = 'client backend'"""
 HELD = "SELECT EXISTS (SELECT FROM cleave.authority WHERE state NOT IN ('owner', 'follower'))"
@@ -88,7 +88,7 @@ def dump(direct: dict) -> None:
 
 
 def trace() -> None:
-    direct = {n["name"]: connect(n["dsn"]) for s in status["stores"] for n in s["nodes"] if n["role"] == "primary" and not KILLS}
+    direct = {n["name"]: connect(n["dsn"]) for s in status["stores"] for n in s["nodes"] if n["role"] == "primary" and not KILLS and not option("OUTAGE")}
     for _ in player.stdout:
         dump(direct)
 
@@ -127,6 +127,35 @@ def kill(turn: int) -> None:
     time.sleep(1)
 
 
+def slow_down(store: str) -> None:
+    """Its backends share what is left of one core."""
+    core, postmaster = max(os.sched_getaffinity(0)), c.primary(store)["postgres_pid"]
+    with noted("SLOW"), contextlib.ExitStack() as rivals:
+        for _ in range(int(option("SLOW"))):
+            rivals.callback(subprocess.Popen(["taskset", "-c", str(core), "sh", "-c", "while :; do :; done"], start_new_session=True).kill)
+        for cores, seconds in (({core}, 15), (os.sched_getaffinity(0), 0)):
+            for pid in family(postmaster):
+                with contextlib.suppress(ProcessLookupError):
+                    os.sched_setaffinity(pid, cores)
+            time.sleep(seconds)
+
+
+def outage(store: str) -> None:
+    nodes = c.nodes(store)
+    with noted("OUTAGE"):
+        send([pid for n in nodes for pid in family(n["pid"])], getattr(signal, option("SIGNAL", "SIGKILL")))
+        time.sleep(30)
+    send([pid for n in nodes if option("SIGNAL") for pid in family(n["pid"])], signal.SIGCONT)
+    c("dev", "up", "--dir", c.dir)
+
+
+def play(name: str, without: str, share: float) -> subprocess.Popen:
+    player = subprocess.Popen([OUT / "play", f"-out={OUT}/{name}", f"-rate={share * float(RATE)}", f"-burst={option('BURST', 2)}", f"-without={without}", f"-tables={TABLES}",
+                               f"-stall={option('STALL', '700ms')}", *routers], stdin=subprocess.PIPE, stdout=subprocess.PIPE)
+    player.stdout.readline()
+    return player
+
+
 def report(played: list[Played]) -> None:
     by_second = collections.defaultdict(list)
     for p in played:
@@ -158,13 +187,13 @@ with cluster(",".join(STORES), nodes=int(option("NODES", 3)), routers=int(option
     connect(routers[0]).execute("".join(f"INSERT INTO t{t} SELECT generate_series(1, 100), 0;" for t in range(TABLES)) + "ANALYZE")
     moving, status = list(GROUPS)[:MOVES], c.status()
     steps = [argv for i, g in enumerate(moving) for argv in (
-        ("group", "create", g, "--owner", g, "--tables", GROUPS[g]), ("move", g, "--to", STORES[1 + i % 3]), ("flip", g))]
+        ("group", "create", g, "--owner", g, "--tables", GROUPS[g]), ("move", g, "--to", STORES[1 + i % (len(STORES) - 1)]), ("flip", g))]
     steps += [("finish", g, "--yes") for g in moving[3 if KILLS else 0:]]
     while (KILLS or option("SPLIT")) and steps:
         c(*steps.pop(0))
-    player = subprocess.Popen([OUT / "play", f"-out={OUT}/record", f"-rate={RATE}", f"-burst={option('BURST', 2)}", f"-without={WITHOUT}", f"-tables={TABLES}",
-                               f"-stall={option('STALL', '700ms')}", *routers], stdin=subprocess.PIPE, stdout=subprocess.PIPE)
-    player.stdout.readline()
+    apart = option("SLOW") or option("OUTAGE")  # checkouts then have connections of their own
+    others = [play("others", WITHOUT + ",blind,locking,restock", 0.75)] if apart else []
+    player = play("record", WITHOUT + ",read,update,transfer,job,join,audit,bulk,slow" * bool(apart), 0.25 if apart else 1)
     start = time.time()
     print("started at", time.strftime("%T", time.gmtime(start)) + f"{start % 1:.3f}"[1:], "in", c.dir, flush=True)
     for task in (migrate, watch_cores, trace):
@@ -172,12 +201,17 @@ with cluster(",".join(STORES), nodes=int(option("NODES", 3)), routers=int(option
     time.sleep(8)
     for argv in steps:
         step(*argv)
+    if option("SLOW"):
+        slow_down("s4")
+    if option("OUTAGE"):
+        outage(option("OUTAGE"))
     for turn in range(KILLS):
         kill(turn)
     time.sleep(max(start + int(option("SECONDS_", 60)) - time.time(), 3))
     done.set()
-    player.stdin.close()
-    player.wait()
+    for each in player, *others:
+        each.stdin.close()
+        each.wait()
     played = [Played(*map(float, f[:3]), f[3], float(f[4]), *f[5:]) for f in (line.split("\t") for line in (OUT / "record").read_text().splitlines())]
     report(played)
     late, failed = sum(p.queued + p.took > LIMIT for p in played), sum(p.outcome != "ok" for p in played)

@@ -84,6 +84,26 @@ func TestAPoolSeesNoErrorWhenARouterIsStopped(t *testing.T) {
 	eventually(func() bool { return c.Dev.PID("router-2") == 0 })
 }
 
+func TestADrainOutlastsAnotherRoutersRestart(t *testing.T) {
+	t.Parallel()
+	ctx := t.Context()
+	c := clustertest.Start(t, clustertest.Options{Stores: []string{"shared"}, Nodes: 1, Routers: 2, Edit: func(c *config.Cluster) { c.Drain = time.Hour }})
+	client := c.Connect(0)
+	require.NoError(t, c.Connect(1).Ping(ctx))
+	require.NoError(t, syscall.Kill(c.Dev.PID("router-1"), syscall.SIGTERM))
+	require.Eventually(t, func() bool {
+		conn, err := pgx.Connect(ctx, c.DSN(0))
+		if err == nil {
+			_ = conn.Close(ctx)
+		}
+		return sqlstate.Of(err) == sqlstate.CannotConnectNow
+	}, clustertest.Timeout, 50*time.Millisecond)
+	c.Kill("router-2")
+	time.Sleep(time.Second)
+	require.NoError(t, client.Ping(ctx))
+	require.Eventually(t, func() bool { return c.Dev.PID("router-1") == 0 }, clustertest.Timeout, 50*time.Millisecond, "the other stays down")
+}
+
 func TestASlowSetIsLoggedWithoutItsValue(t *testing.T) {
 	t.Parallel()
 	c := clustertest.Start(t, clustertest.Options{Edit: func(c *config.Cluster) { c.LogSlow = time.Nanosecond }})

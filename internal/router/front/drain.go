@@ -21,7 +21,7 @@ const (
 	balancersNotice = 5 * time.Second
 	drainCheck      = 100 * time.Millisecond
 	startPatience   = 3 * time.Second // for the first store, in which a login waits at a router that has just started
-	alonePatience   = 3               // checks that find no other router ready
+	alonePatience   = 3               // checks that find no other router ready, and one more for each that has found one, since that may only be restarting
 )
 
 // The stages of a router's life.
@@ -41,9 +41,9 @@ func (r *server) Drain(ctx context.Context) {
 	slog.Info("draining; SIGINT stops the router at once", "for", notice+limit)
 	ctx, cancel := context.WithTimeout(ctx, notice+limit)
 	defer cancel()
-	for began, alone := time.Now(), 0; alone < alonePatience && sleep.For(ctx, drainCheck); {
+	for began, alone, patience := time.Now(), 0, alonePatience; alone < patience && sleep.For(ctx, drainCheck); {
 		if alone++; r.anotherIsReady(ctx) {
-			alone = 0
+			alone, patience = 0, patience+1
 		}
 		if time.Since(began) >= notice {
 			if r.stage.Store(refusing); r.connected.Load() == 0 {
