@@ -56,13 +56,12 @@ type call struct {
 	text  string // before any rewrite
 	plain exec.PlainCall
 
-	tries     int        // of its transaction, by the general program
-	start     reply.Mark // of its output
-	shifts    bool       // that mark may move, as the output has holes
-	endTimer  func()
-	connected bool       // its transaction had a connection already
-	hot       bool       // it has been through the hot-row path
-	env       *state.Env // the session's, before it
+	tries    int        // of its transaction, by the general program
+	start    reply.Mark // of its output
+	shifts   bool       // that mark may move, as the output has holes
+	endTimer func()
+	hot      bool       // it has been through the hot-row path
+	env      *state.Env // the session's, before it
 }
 
 // dispatch runs a statement, sends its description and rows to the client, and returns its tag.
@@ -238,9 +237,7 @@ func (c *call) beginStatement() {
 }
 
 func (c *call) meetMechanisms() {
-	if c.connected = c.s.Tx.Connected(); c.connected {
-		c.s.Tx.NoteStatement(c.Plan)
-	}
+	c.s.Tx.NoteStatement(c.Plan)
 	c.meetHotRows()
 }
 
@@ -251,9 +248,8 @@ func (c *call) meetHotRows() {
 
 func (c *call) leaveMechanisms() {
 	c.s.Clock.Answered(c.Request)
-	if c.s.Tx.EndReads(); c.connected {
-		c.s.Tx.NoteStatement(nil)
-	}
+	c.s.Tx.EndReads()
+	c.s.Tx.NoteStatement(nil)
 	if c.s.Deferral.Holds() { // or its commit would begin them, while others wait for its row
 		c.s.Tx.HurryReads()
 	}

@@ -29,12 +29,14 @@ type interrupts struct {
 	ctx      context.Context // ends the router's own waits; only the session's goroutine replaces it
 	cancel   context.CancelCauseFunc
 	running  []*pool.Conn
-	shielded []*pool.Conn  // see QueueOwed
-	withheld bool          // a cancel request waits for one of those
-	cancelIf string        // a condition on its backend, if the running pipeline commits
-	victim   bool          // ctx was ended by a deadlock, and by nothing else
-	chasing  bool          // see chase
-	underWay *analyze.Plan // the present statement, if its transaction had a connection before it
+	shielded []*pool.Conn // see QueueOwed
+	withheld bool         // a cancel request waits for one of those
+	cancelIf string       // a condition on its backend, if the running pipeline commits
+	victim   bool         // ctx was ended by a deadlock, and by nothing else
+	chasing  bool         // see chase
+
+	underWay     *analyze.Plan // the present statement, unless it is a plain one
+	patientUntil time.Time     // zero if its transaction had a connection before it
 	holdings
 }
 

@@ -391,7 +391,9 @@ func (tx *Tx) Aside(at *store.Store, login auth.Login, settings *pool.Settings, 
 // Outside lends a connection for one pipeline that may serve other sessions too, so no cancel request reaches it.
 func (tx *Tx) Outside(at *store.Store, login auth.Login, settings *pool.Settings, use func(*pool.Conn) error) error {
 	return tx.WithRetries(func() error {
-		conn, err := tx.cluster.pools.Get(tx.cluster.life, at, login, settings, pool.Aside)
+		ctx, cancel := tx.outlasting(at)
+		defer cancel()
+		conn, err := tx.cluster.pools.Get(ctx, at, login, settings, pool.Aside)
 		if err != nil {
 			return err
 		}
