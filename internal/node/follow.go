@@ -60,7 +60,7 @@ func (a *agent) align(ctx context.Context, upstream *postgres.Upstream, offer po
 		return fmt.Errorf("the node's log reaches term %d, so its primary has been replaced", end.Timeline)
 	case end.Timeline == 0:
 		return a.rebuild(ctx, upstream, cloneBeside, "the node has no usable data")
-	case a.has.Gap: // a rewind would miss the pages that the rest has changed
+	case a.has.Ahead || a.has.Gap && !offer.History.Contains(end): // a rewind would miss the pages that the rest has changed
 		return a.rebuild(ctx, upstream, clone, "its log has a gap, and its tables may be ahead of that")
 	case !offer.History.Contains(end):
 		if err := a.rebuild(ctx, upstream, rewind, "its log has forked from the primary's"); err != nil || offer.History.Contains(a.has.End) {
@@ -142,6 +142,7 @@ func (a *agent) watch(ctx context.Context, p *postgres.Process, upstream *postgr
 			a.kill()
 			return errors.New("replay has paused; restarting PostgreSQL with the primary's limits")
 		case gap.isStuck(p):
+			a.seen.gapless = true // so the next seal has it cloned
 			return fmt.Errorf("the primary's log cannot be read past %v", gap.end)
 		case p.LacksKeeper() && time.Since(asked) > reserveEvery && time.Since(a.restarted) > restartEvery:
 			if asked = time.Now(); a.server.StopInTurn(ctx, upstream, a.kill) {

@@ -22,6 +22,7 @@ type Contents struct {
 	System  uint64
 	End     wal.Position
 	Gap     bool // whole records follow End
+	Ahead   bool // so may the changes in its tables
 	Spared  bool // it is empty because of a rebuild that Spare allowed
 	Resting bool // it is a primary's, after a clean shutdown
 }
@@ -30,6 +31,12 @@ type Contents struct {
 type control map[string]string
 
 func (c control) resting() bool { return c["Database cluster state"] == "shut down" }
+
+// mayHaveChangesAfter is always true of a primary's, which notes no bound.
+func (c control) mayHaveChangesAfter(end wal.LSN) bool {
+	bound, err := wal.ParseLSN(c["Minimum recovery ending location"])
+	return err != nil || bound == 0 || bound > end
+}
 
 func labelled(text string) map[string]string {
 	values := map[string]string{}
@@ -77,7 +84,7 @@ func (s *Server) Inspect(ctx context.Context) (Contents, error) {
 	if err == nil && end.LSN <= checkpoint {
 		err = fmt.Errorf("%w: it ends at %v, before its checkpoint at %v", wal.ErrDamaged, end, checkpoint)
 	}
-	return Contents{System: system, End: end, Gap: gap, Resting: c.resting()}, err
+	return Contents{System: system, End: end, Gap: gap, Ahead: gap && c.mayHaveChangesAfter(end.LSN), Resting: c.resting()}, err
 }
 
 func (s *Server) logEnd(known wal.LSN) (end wal.Position, gap bool, err error) {

@@ -79,12 +79,14 @@ func TestAGapIsToldFromATornEnd(t *testing.T) {
 	t.Parallel()
 	for name, c := range map[string]struct {
 		size, after int // of the record that is hit, and the bytes that are zeroed from its middle on
+		next        int // the size of the following record
 		gap         bool
 	}{
-		"a sector of a long record":  {50_000, 512, true},
-		"a byte of a short one":      {100, 1, true},
-		"some pages":                 {100_000, 30_000, true},
-		"all from a record's middle": {50_000, 200_000, false},
+		"a sector of a long record":  {50_000, 512, 10_000, true},
+		"a byte of a short one":      {100, 1, 10_000, true},
+		"a hole in the last page":    {100, 1, 10, false},
+		"some pages":                 {100_000, 30_000, 10_000, true},
+		"all from a record's middle": {50_000, 200_000, 10, false},
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
@@ -92,7 +94,7 @@ func TestAGapIsToldFromATornEnd(t *testing.T) {
 			ask(t, conn, `pg_switch_wal()`)
 			known := write(t, conn, 10)
 			hit := write(t, conn, c.size) - LSN(c.size/2)
-			write(t, conn, 10)
+			write(t, conn, c.next)
 			file := History{{1, 0}}.SegmentFile(hit)
 			content, err := os.ReadFile(filepath.Join(string(dir), file))
 			require.NoError(t, err)

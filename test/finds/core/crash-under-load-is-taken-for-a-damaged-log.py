@@ -1,5 +1,4 @@
 #!/usr/bin/python3
-# Expected to fail, by a race.
 """A store of one node comes back after its PostgreSQL is killed under load. Its disk is sound.
 
 PostgreSQL writes the last page of its log whole, also beyond what it flushes. There a record can be whole while an earlier one is not yet

@@ -1,5 +1,4 @@
 #!/usr/bin/python3
-# Expected to fail, by a race.
 """A store loses its power while both standbys are writing log that they have not flushed. Each disk keeps that but for one block. Nothing that was
 acknowledged or replayed is missing, so each could stream on from there. Both are cloned instead, beside their old data. The store serves nothing
 until one has a whole copy, and never if their disks are over half full.
