@@ -12,6 +12,7 @@ One entry for each design decision: the problem, the options with their numbers,
 | [backfill](backfill.md) | How are rows copied while they change? |
 | [pages-once](pages-once.md) | What does a large table cost to move and to follow, and what bounds each step? |
 | [big-table](big-table.md) | How are 900 million rows to be moved and checked on one machine, and what holds a copy back? |
+| [one-gate](one-gate.md) | What holds back each step of a copy, and what does a source beyond its cache feel? |
 | [giving-way](giving-way.md) | What may cancel an index build, and how does a backlog drain beside DDL? |
 | [verify](verify.md) | How are two copies compared that are never equal at one moment? |
 | [fence](fence.md) | How does a store refuse a write under an old epoch? |
