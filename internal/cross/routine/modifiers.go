@@ -72,7 +72,7 @@ func (r *run) withModifiers(c *call, values []value, columns []column) error {
 		return err
 	}
 	declared, err := columnsOf(r.session, fields)
-	for i := 0; i < min(len(declared), len(columns)); i++ {
+	for i := range min(len(declared), len(columns)) {
 		if !columns[i].domain && declared[i].oid == columns[i].oid {
 			columns[i].sqlType, columns[i].modifier = declared[i].sqlType, declared[i].modifier
 		}
