@@ -26,6 +26,10 @@ Thirty to 36 routers, four stores of three nodes and their clients shared six co
 | A late lease is no cut while the primary answers a ping | 0, 68 | The keeper was silent for 0.4 s to six routers and its witness at once. Later three routers acted on one old answer. |
 
 So a coordinator now gets eight pings from everyone, which is what P5 had allowed only to a router that woke late. Such a router waits for up to forty, unless a witness misses the keeper too.
-It takes four answers in a row to leave the keeper for want of a store, and a starved keeper gives its own pings twice as long.
+It takes four answers in a row to leave the keeper for want of a store, and a starved keeper gives its own pings three times as long.
+
+After that 36 routers failed 1 order and 40 none. A ping itself had taken 300-500 ms, so contact now counts from its answer, and a slow one is a sign of starvation too. That last change was not run again at this load.
+
+At full size on 32 calm cores, three runs through 100 routers at 500 a second failed nothing. Their p99 was 5.2, 2.1 and 0.9 s, and their worst 10.0, 5.7 and 4.2.
 
 **What is left.** Open tickets still fail if the keeper is silent to all for 0.8 s, when it comes back, and beside a router that is cut off from every coordinator.

@@ -24,7 +24,22 @@ One run each, on six cores of a busy machine, with 20,000 past orders and a whol
 | Half lock their rows; 128 clients, 500 a second | 65 | 0 | 244, then 204 |
 | Triggers and policies make all of them holders; 768 clients, 400 a second | 15,622 orders, and 922 others | No order; 765 others, which the pool refused at the cold start | 135, then 121 |
 
-The old code placed more because it refused the hottest row's orders, which let the others through.
+The old code placed more because it refused the hottest row's orders, which let the others through. Once the pool had stopped shedding too, the second day failed nothing.
+
+At full size on 32 calm cores, three runs of the locking day at 700 a second failed nothing. They placed 375, 426 and 444 a second, so the p99 of 23-29 s is the load's own queue.
+
+After 10 s at twice what the rows could serve, from 768 clients, the next 4 s at a low rate had a median of 15 ms and a p99 of 222, against 16 and 87 before. That is one run on the six cores.
+
+## The other timers
+
+| Timer | Now |
+| --- | --- |
+| A ticket's or a claim's second, while its transaction is in a line | A line that moves renews it. |
+| A member's 5 s for a store, and 1 s for a moved table | They ran from its arrival, so after a long wait for its row one late batch refused it. They run from the first such batch. |
+| A draw's second | [It waits](bugs/order-that-draws-as-a-primary-dies-stays-deferred.md). |
+| The pings, and a keeper's reach | See [keeper](keeper.md). |
+| A report's second; a row that cannot be looked at for 1 s; a watch's second | They stay, and can fail an open ticket on a starved machine. No traced run met one. |
+| A roamer's 1-5 s, and a prepared member's 30-45 s | They stay, as the manual says. |
 
 ## Wrong guesses
 
@@ -33,5 +48,5 @@ The old code placed more because it refused the hottest row's orders, which let 
 
 ## What is left
 
-- Ahead of a flip, another row's checkouts wait with the crowd, unless their first write names their row. That can pass 2 s if the line does.
+- Ahead of a flip, another row's checkouts wait with the crowd, unless their first write names their row. That [passes 2 s](bugs/quiet-rows-order-waits-for-a-flip-beside-a-crowd.md) if the line does.
 - A line behind one slow client can take a whole pool, whose own limits then refuse other rows' work too.
