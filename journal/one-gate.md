@@ -11,7 +11,7 @@ In [the move of 900 million rows](big-table.md) writers fell eight minutes behin
 | Settling keys after the builds | Slices of 4 million at full width. No room, and a pause only between two. | Parts of about 30,000, each through the gate. Once a round does not halve what is parked, the next go at full width. |
 | The last settling, for which the relay waits | It did not give way to DDL. | It does. |
 | Reading rows again | At least 2,500 keys a batch, back to back. No room. | 200 ms a batch, with the governor's rests, and room |
-| A table with no key | No turn, no room | The gate. New rows go by pages, unless a tenth of the changes are removals. The rest is still one scan for each 16 million changes. |
+| A table with no key | No turn, no room | The gate. Before the builds new rows go by pages, unless a tenth of the changes are removals. The rest is still one scan for each 16 million changes. |
 | A backlog | The limit held it. | Only a pause does, since it is the application's changes. One of over 4 million entries waits for room. Parking it is still one transaction of the target, with no saved position. |
 | Reloads | All in one transaction | [One each](bugs/flip-after-a-truncate-of-many-partitions.md) |
 

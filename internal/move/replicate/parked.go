@@ -111,14 +111,14 @@ func (s *session) settleSlice(t *table, l *load, c cost, which string, parts int
 
 // tallyAll uses up a keyless table's parked changes. Each slice may be of another version of the table, which a unique index could refuse.
 //
-// A row may be added ahead of any other change, and that takes no scan. So where few changes could cancel each other out, the new rows go first, by pages.
-// Otherwise the changes are sliced by the rows' hashes, and each slice scans the table.
+// Before the indexes are built a row may be added ahead of any other change, and that takes no scan. So where few changes could cancel each
+// other out, the new rows go first, by pages. Otherwise the changes are sliced by the rows' hashes, in the layout of each slice's time, and each scans the table.
 func (s *session) tallyAll(t *table, l *load, indexed bool) error {
 	p, err := s.measureParked(l)
-	if err == nil && p.entries >= smallBatch && p.removals < p.entries/10 {
+	if err == nil && !indexed && p.entries >= smallBatch && p.removals < p.entries/10 {
 		pages := min(s.slicePages(l, shortSlice), max(s.options.chunkBytes>>13, 1))
 		for which := range s.slicesOf(p, l, pages) {
-			if err := s.tallySlice(t, l, indexed, p.bytesIn(pages), which+` AND n > 0`); err != nil {
+			if err := s.tallySlice(t, l, indexed, p.bytesIn(pages), func(*table) string { return which + ` AND n > 0` }); err != nil {
 				return err
 			}
 		}
@@ -127,8 +127,10 @@ func (s *session) tallyAll(t *table, l *load, indexed bool) error {
 	defer s.meter.noteLeft(l.Relation, 0)
 	for parts, part := p.entries/s.options.mostTallied+1, int64(1); part < parts && err == nil; part++ {
 		s.meter.noteLeft(l.Relation, p.entries/parts*(parts-part+1))
-		err = s.tallySlice(t, l, indexed, p.bytes/parts, fmt.Sprintf(`relation = %d AND (SELECT abs(hash_array(%s)::bigint) FROM (SELECT key::text[] AS f OFFSET 0) c) %% %d = %d`,
-			l.Relation, t.parkedImage(), parts, part))
+		err = s.tallySlice(t, l, indexed, p.bytes/parts, func(t *table) string {
+			return fmt.Sprintf(`relation = %d AND (SELECT abs(hash_array(%s)::bigint) FROM (SELECT key::text[] AS f OFFSET 0) c) %% %d = %d`,
+				l.Relation, t.parkedImage(), parts, part)
+		})
 	}
 	if err != nil {
 		return err
@@ -136,8 +138,8 @@ func (s *session) tallyAll(t *table, l *load, indexed bool) error {
 	return s.tallyRest(t, l, indexed)
 }
 
-func (s *session) tallySlice(t *table, l *load, indexed bool, bytes int64, which string) error {
-	err := s.slice(t, l, cost{bytes: bytes, spared: s.targetIsFree()}, func(t *table) string { return l.open(t, indexed) + s.inserting(t, t.settleSome(which)) })
+func (s *session) tallySlice(t *table, l *load, indexed bool, bytes int64, which func(*table) string) error {
+	err := s.slice(t, l, cost{bytes: bytes, spared: s.targetIsFree()}, func(t *table) string { return l.open(t, indexed) + s.inserting(t, t.settleSome(which(t))) })
 	if err == nil {
 		s.options.at("backlog/slice")
 	}
