@@ -1,0 +1,30 @@
+#!/usr/bin/python3
+"""One routed transaction swaps two roles' names, or drops a role and makes it again, and runs SET ROLE by that name. After its commit the session
+has the other role, with that one's rights, or is ended because its role "has been dropped". Breaks E1 and A3. CONTROL=1 commits ahead of SET ROLE.
+"""
+# Expected to fail.
+import pathlib
+import sys
+
+sys.dont_write_bytecode = True
+sys.path[:0] = [str(pathlib.Path(__file__).resolve().parents[1] / folder) for folder in ("", "clients")]
+from compare import differs
+from rig import CONTROL, cluster, connect, plain, verdict
+
+SCHEMA = """CREATE TABLE wages (n int); INSERT INTO wages VALUES (1); CREATE ROLE clerk; CREATE ROLE next_clerk; CREATE ROLE guest; GRANT SELECT ON wages TO clerk"""
+CHANGES = {
+    "clerk": "ALTER ROLE clerk RENAME TO old_clerk; ALTER ROLE next_clerk RENAME TO clerk",
+    "guest": "DROP ROLE guest; CREATE ROLE guest",
+}
+
+with cluster("shared,s1", nodes=1, routers=1) as c, plain() as reference:
+    router = c.routers()[0]
+    for dsn in router, reference:
+        connect(dsn).execute(SCHEMA)
+    c.split("g", "wages", "s1")
+    wrong = []
+    for role, change in CHANGES.items():
+        last = ["COMMIT", f"SET ROLE {role}"] if CONTROL else [f"SET ROLE {role}", "COMMIT"]
+        if differs(change, router, reference, [f"SET ROLE {role}", "RESET ROLE", "BEGIN", change, *last, "SELECT current_user", "TABLE wages"]):
+            wrong.append(role)
+    verdict(not wrong, f"the roles whose sessions differ from one PostgreSQL's: {wrong}")
