@@ -17,7 +17,7 @@ import psycopg
 from rig import CONTROL, cluster, connect, send, verdict
 from stores.helpers import until
 
-PAGE = 8192
+PAGE, SEGMENT = 8192, 4 << 20
 
 
 def orders() -> list[tuple[int]]:
@@ -56,7 +56,7 @@ with cluster("shared", routers=1) as c:
     send(c.pids(primary["name"]), signal.SIGKILL)
     for name in names:
         c("dev", "stop", name, "--dir", c.dir)
-    if unflushed:
+    if unflushed and unflushed[1] + 8 * PAGE <= SEGMENT:
         with contextlib.suppress(FileNotFoundError):  # a standby had not begun that segment
             tear(*unflushed)
     before = list(map(clones, standbys))
