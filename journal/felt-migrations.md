@@ -29,6 +29,19 @@ The slowest operation after each migration, in ms. The changes were not timed on
 **The goal is missed.** The altered table is the parent of the orders, but the point reads have nothing to do with it. And a cluster's first migration still stopped checkouts for over 5 s, which is not traced.
 What is left is that a new catalog drops all that a router has derived: plans, rehearsals and their descriptions. To keep those, they must stop pointing into one catalog.
 
+## A holder that waits for the catalog
+
+[The mixed day](mixed-traffic.md#with-lockers-and-sell-outs) with ten routers still had checkouts of 0.6 s at an `ADD COLUMN` of an unrelated table. A lock that held the catalog's load back for 1.5 s made plain who waited:
+[updates of stock](bugs/parents-update-waits-for-an-unrelated-migration.md), and every order behind them. These are single runs with that lock, two routers and three migrations, in ms.
+
+| | Checkouts' p99 | Slowest |
+| --- | --- | --- |
+| Before | 1,468 | 1,704 |
+| After | 40 | 152 |
+
+Five other transactions of 9,559 waited over 0.2 s. DDL that drops anything, or that changes a function or a view, still has every statement that it overtakes wait for the catalog.
+`migration-under-light-load-stalls-checkouts.py` passed once on seven cores before this change. It alters a parent of the orders, which this does not spare.
+
 ## A join's stamps
 
 A small join compared the versions of its tables' catalog rows in each store, each time. The planner now computes that part, and PostgreSQL's invalidation repeats it.

@@ -135,3 +135,23 @@ but the backlog never cleared, and orders took up to 11 s. I take the disk to be
 run for a while. No waking would then renew a lease, which would save about 0.4 s. It is not built, since an overloaded primary would stall for longer.
 
 **A cold start,** after a restart of the whole split cluster: the slowest order took 0.52 s at 200/s from 64 clients, and 1.63 s at 2,500/s from 768.
+
+## Fifty kills in the mixed day
+
+[That day](mixed-traffic.md#with-lockers-and-sell-outs) ran at 550 transactions a second on seven cores, which were 69% busy on average. The four stores lost their primaries by turns. Every other kill was aimed at a flip's hold,
+by looking for it every 5 ms, and struck its source, its target or the first store. The slowest write of all took 1.58 s, and at most four kills had one over 1.5 s. So P5 held in 50 of 50, and **the half second to spare is just missed**.
+Each backlog cleared before the next kill. 59 transactions that were open got `40001`.
+
+Earlier runs at 700 a second, on cores that were 70-85% busy, gave 1.87 s at worst in 22 kills. We traced those.
+
+| Step | Ends, s after the kill |
+| --- | --- |
+| Routers follow the new primary. The wait for leases is 0.66 of that. | 0.74-0.80 |
+| The first statements are answered, on new backends. | 0.8-0.9 |
+| All 128 connections share the cores. A holder's commit takes 30-150 ms in place of 5, and the hot row serves few. | 1.2-1.3 |
+| The rest of the holders go at 5-10 ms each. | 1.3-1.5 |
+| If the product sells out meanwhile, blind updates wait for those holders. | 1.5-1.9 |
+
+With no sell-out, four kills of the orders' store gave 1.32-1.48 s. With sell-outs and no audits they gave 1.50-1.71, so cuts are not the cause. Nothing was changed for it: the floor is the lease, and the rest is spare processor time.
+
+An audit took 2.05 s once, and three transactions in all passed 2 s. By reading, a cut that fails as a primary dies counts as a slow one, and the coordinator then rests for up to 2 s.

@@ -5,6 +5,7 @@
 
 The rate is multiplied by BURST for every other 15 s. WITHOUT lists kinds to leave out, and MOVES is the number of groups that move.
 With KILLS, the groups move first, and then so many primaries are killed, every other one in a flip.
+SLOW slows a fifth store, OUTAGE names one to take down, and SLOW_CATALOG holds up the routers' catalog after each migration for so many seconds.
 OUT gets the record, and while a statement is slow, the routers' goroutines and the stores' waits.
 """
 import collections
@@ -23,7 +24,7 @@ import urllib.request
 ROOT = pathlib.Path(__file__).resolve().parents[2]
 sys.path.insert(0, str(ROOT / "test/finds/sale"))
 from sale import LIMIT, cluster, connect, ticks, verdict
-from rig import family, send
+from rig import family, having_title, send
 
 option = os.environ.get
 RATE, MOVES, KILLS, TABLES = option("RATE", "300"), int(option("MOVES", 9)), int(option("KILLS", 0)), int(option("TABLES", 414))
@@ -128,16 +129,16 @@ def kill(turn: int) -> None:
 
 
 def slow_down(store: str) -> None:
-    """Its backends share what is left of one core."""
-    core, postmaster = max(os.sched_getaffinity(0)), c.primary(store)["postgres_pid"]
-    with noted("SLOW"), contextlib.ExitStack() as rivals:
-        for _ in range(int(option("SLOW"))):
-            rivals.callback(subprocess.Popen(["taskset", "-c", str(core), "sh", "-c", "while :; do :; done"], start_new_session=True).kill)
-        for cores, seconds in (({core}, 15), (os.sched_getaffinity(0), 0)):
-            for pid in family(postmaster):
-                with contextlib.suppress(ProcessLookupError):
-                    os.sched_setaffinity(pid, cores)
-            time.sleep(seconds)
+    """Its backends run for 5 ms, and then stand still for SLOW ms."""
+    postmaster = c.primary(store)["postgres_pid"]
+    with noted("SLOW"):
+        for end in [time.time() + 1 + second for second in range(15)]:
+            backends = having_title(family(postmaster), "127.0.0.1(")
+            while time.time() < end:
+                send(backends, signal.SIGSTOP)
+                time.sleep(int(option("SLOW")) / 1000)
+                send(backends, signal.SIGCONT)
+                time.sleep(0.005)
 
 
 def outage(store: str) -> None:
@@ -188,7 +189,7 @@ with cluster(",".join(STORES), nodes=int(option("NODES", 3)), routers=int(option
     moving, status = list(GROUPS)[:MOVES], c.status()
     steps = [argv for i, g in enumerate(moving) for argv in (
         ("group", "create", g, "--owner", g, "--tables", GROUPS[g]), ("move", g, "--to", STORES[1 + i % (len(STORES) - 1)]), ("flip", g))]
-    steps += [("finish", g, "--yes") for g in moving[3 if KILLS else 0:]]
+    steps += [("finish", g, "--yes") for g in moving[int(option("UNFINISHED", 3 if KILLS else 0)):]]
     while (KILLS or option("SPLIT")) and steps:
         c(*steps.pop(0))
     apart = option("SLOW") or option("OUTAGE")  # checkouts then have connections of their own
