@@ -40,7 +40,7 @@ These are single runs on seven cores, which other work used a little, with data 
 | 400; 800, while nine move | All are holders, by `RETURNING` | 65-98% | 6.4 | 36,239 of 115,477 | 3,724 |
 | 300; 600, while nine move, after the day's fixes | As above | 76%; 88% on average | 3.9 | 133 of 67,749 | 0 |
 
-**The aim of 2 s is missed in bursts that fill the cores.** In the last run everything over 0.8 s was a checkout, a restock or an audit, in seconds that were 86-99% busy.
+**The aim of 2 s is missed in bursts that fill the cores.** In the last run everything over 0.85 s was a checkout, a restock or an audit, and the slow checkouts came in seconds that were 86-99% busy.
 
 | Where the time goes | Evidence |
 | --- | --- |

@@ -139,7 +139,7 @@ run for a while. No waking would then renew a lease, which would save about 0.4 
 ## Fifty kills in the mixed day
 
 [That day](mixed-traffic.md#with-lockers-and-sell-outs) ran at 550 transactions a second on seven cores, which were 69% busy on average. The four stores lost their primaries by turns. Every other kill was aimed at a flip's hold,
-by looking for it every 5 ms, and struck its source, its target or the first store. The slowest write of all took 1.58 s, and at most four kills had one over 1.5 s. So P5 held in 50 of 50, and **the half second to spare is just missed**.
+by looking for it every 5 ms, and struck its source, its target or the first store. The slowest write of all took 1.58 s, and four kills had one over 1.5 s. So P5 held in 50 of 50, and **the half second to spare is just missed**.
 Each backlog cleared before the next kill. 59 transactions that were open got `40001`.
 
 Earlier runs at 700 a second, on cores that were 70-85% busy, gave 1.87 s at worst in 22 kills. We traced those.

@@ -54,7 +54,7 @@ func (w *gapWatch) isStuck(p *postgres.Process) bool {
 	if time.Since(w.looked) < gapEvery {
 		return false
 	}
-	end, gap, err := p.LogEnd(w.end.LSN)
+	end, gap, err := p.ReceivedGap(w.end.LSN)
 	if w.looked, w.found = time.Now(), w.found+1; err != nil || !gap || end != w.end {
 		w.found = 0
 	}

@@ -26,6 +26,7 @@ func (o *onward) expects(table uint32) bool {
 	until, ok := noted.(time.Time)
 	if ok && time.Now().After(until) {
 		o.until.CompareAndDelete(table, noted)
+		return false
 	}
 	return ok
 }

@@ -50,6 +50,7 @@ func TestAnOverloadWaitsAndSparesOtherGroups(t *testing.T) {
 		go func() { bystander <- offer(t, s, claimant{role, 2}, 50, 10*time.Second, brief) }()
 		crowd := offer(t, s, claimant{role, 1}, 3000, 10*time.Second, brief)
 		assert.Greater(t, crowd.longest, maxStandstill)
+		assert.Less(t, crowd.longest, 21*time.Second, "no slot is idle")
 		assert.Zero(t, crowd.refused)
 		other := <-bystander
 		assert.Zero(t, other.refused)
@@ -93,6 +94,9 @@ func TestAFullStoreLeavesSlotsToTheClientsOfAnother(t *testing.T) {
 			})
 		}
 		all.Wait()
+
+		time.Sleep(onwardFor + time.Millisecond)
+		assert.Equal(t, claimant{first, transfers.Group}, first.lineToStart(transfers), "they are held back no longer")
 	})
 }
 

@@ -1,4 +1,5 @@
 #!/usr/bin/python3
+# Judges time.
 """One sector of the primary's log goes bad, in an old segment that a stopped standby has yet to read. That standby asks for the record again
 for good, though a clone would not need it. Status says only "catching up", and the store stops when either other node is lost. Breaks T16.
 

@@ -1,5 +1,4 @@
 #!/usr/bin/python3
-# Expected to fail, by a race.
 """A store loses its power while both standbys are writing log that they have not flushed, and each disk loses one block of that. Their recovery then takes
 15 s, as a large store's does; a pause stands in for that. They are taken to be stuck at the gap, which they have yet to reach, and are cloned.
 The store serves nothing meanwhile.
