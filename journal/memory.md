@@ -18,6 +18,9 @@ A statement that has room may wait in a store for a lock, whose holder then send
 The first rule for that refusal was that the shares in the way are 10 s old. Of 40 transactions that each sent a bulk insert with `now()`, one got `53200` although the line was moving.
 So a share does not age while its statement waits for the parser, and nobody is refused while old shares still come back.
 
+The first form also let a few statements that waited for one lock, or one stalled sender, [hold up all others of their size](bugs/long-statement-waits-for-an-unrelated-lock.md). So a share that is a second old moves to an annex.
+To let one waiter in above the budget would not do, since it may be the next to wait for that lock. Only a file in place of memory would remove the bound, and a mapped one cannot safely be unmapped while slices point into it.
+
 Texts and parameters have separate rooms, since a driver's `Parse` keeps its share while its `Bind` waits. Each has three, by size, so that a short statement is never in line behind a long one.
 
 Go's collector lets the heap double, which would double every figure. A fixed limit would have it run without pause in a router that has many clients. So its limit is 640 MiB, or a quarter above what is in use.

@@ -25,7 +25,11 @@ func TestAPanicOutsideAStatementEndsNoRouter(t *testing.T) {
 			if err == nil {
 				answer = string(results[len(results)-1].Rows[0][0])
 			}
-			return err == nil || sqlstate.Of(err) != sqlstate.Retry
+			again := sqlstate.Of(err) == sqlstate.Retry
+			if again {
+				_, _ = bystander.Exec(t.Context(), `ROLLBACK`).ReadAll()
+			}
+			return !again
 		}, clustertest.Timeout, 10*time.Millisecond)
 		require.NotEmpty(t, answer, sql)
 		return answer

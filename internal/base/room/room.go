@@ -13,13 +13,16 @@ import (
 // ErrStuck ends a wait for bytes whose holders may themselves be waiting for the waiter.
 var ErrStuck = errors.New("others have held the room for too long")
 
-// Room is for shares of like size. One that is larger than the room has it alone.
+// Room is for shares of like size. One that is larger than the room waits until no other is at work.
 type Room struct {
 	Size int64
 	UpTo int64 // the largest share, unless this is the last of its Rooms
 
-	// A waiter is stuck if it does not fit beside the shares that are older than Patience, and none such has come back for as long.
-	// The others then pass it. With 0, none ever is.
+	// A share that is older than a tenth of Patience is taken to be waiting for something else. So that it holds nobody up, it counts against Annex.
+	Annex int64
+
+	// A waiter is stuck if even with that it does not fit beside the shares that are older than Patience,
+	// and none such has come back for as long. The others then pass it. With 0, none ever is.
 	Patience time.Duration
 
 	mu      sync.Mutex
@@ -62,7 +65,7 @@ type Holder struct {
 
 // Take waits for a share. The holder may be nil if the room has no Patience.
 func (r *Room) Take(ctx context.Context, bytes int64, holder *Holder) (*Share, error) {
-	s, began := &Share{room: r, holder: holder, bytes: min(bytes, r.Size), granted: make(chan struct{})}, time.Now()
+	s, began := &Share{room: r, holder: holder, bytes: min(bytes, r.Size+r.Annex/2), granted: make(chan struct{})}, time.Now()
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	r.waiting = append(r.waiting, s)
@@ -78,7 +81,7 @@ func (r *Room) Take(ctx context.Context, bytes int64, holder *Holder) (*Share, e
 		}
 		var again <-chan time.Time
 		if r.Patience > 0 {
-			again = time.After(r.Patience / 10)
+			again = time.After(r.Patience / 40)
 		}
 		r.mu.Unlock()
 		select {
@@ -93,15 +96,23 @@ func (r *Room) Take(ctx context.Context, bytes int64, holder *Holder) (*Share, e
 
 // unstuck is how many bytes are free, or may be expected back.
 func (r *Room) unstuck() int64 {
-	bytes, old := r.Size, time.Now().Add(-r.Patience)
-	if r.Patience == 0 || r.moved.After(old) {
-		return bytes
+	if time.Since(r.moved) < r.Patience {
+		return r.Size + r.Annex
 	}
+	return r.Size + r.Annex - r.olderThan(r.Patience)
+}
+
+// olderThan adds up those shares.
+func (r *Room) olderThan(age time.Duration) (bytes int64) {
+	if r.Patience == 0 {
+		return 0
+	}
+	now := time.Now()
 	for s := range r.held {
 		if s.holder.Busy.Load() {
-			s.since = time.Now()
-		} else if s.since.Before(old) {
-			bytes -= s.bytes
+			s.since = now
+		} else if now.Sub(s.since) > age {
+			bytes += s.bytes
 		}
 	}
 	return bytes
@@ -112,8 +123,13 @@ func (r *Room) admit() {
 		r.held = map[*Share]struct{}{}
 	}
 	unstuck, blocked := sync.OnceValue(r.unstuck), false
+	resting := sync.OnceValue(func() int64 { return r.olderThan(r.Patience / 10) })
+	fits := func(s *Share) bool {
+		total := r.used + s.bytes
+		return total <= r.Size || total <= r.Size+r.Annex && (total-resting() <= r.Size || resting() == r.used)
+	}
 	r.waiting = slices.DeleteFunc(r.waiting, func(s *Share) bool {
-		if blocked || r.used+s.bytes > r.Size {
+		if blocked || !fits(s) {
 			blocked = blocked || s.bytes <= unstuck()
 			return false
 		}

@@ -57,6 +57,17 @@ func TestOnlyAnAwaitedWaiterThatIsStuckGivesUp(t *testing.T) {
 	})
 }
 
+func TestSharesThatRestMakeWayUntilTheAnnexIsFull(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		r, began := &Room{Size: 10, Annex: 20, Patience: 10 * time.Second}, time.Now()
+		for rested := range 3 {
+			require.NoError(t, (<-ask(t.Context(), r, 10, true)).err)
+			require.InDelta(t, rested, time.Since(began).Seconds(), 0.6)
+		}
+		require.ErrorIs(t, (<-ask(t.Context(), r, 1, true)).err, ErrStuck)
+	})
+}
+
 func TestABusyHolderIsWaitedFor(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		r := &Room{Size: 10, Patience: time.Second}

@@ -16,7 +16,8 @@ import (
 )
 
 // A long message stays in its socket until there is room for it and for its copies. It keeps that room while its statement waits in a store,
-// perhaps for a lock of a session that wants room. So the wait of a session that holds anything has a limit.
+// perhaps for a lock of a session that wants room. By then it has dropped a copy, so an annex takes it out of the others' way.
+// If that is full too, the wait of a session that holds anything has a limit.
 
 const (
 	longMessage = 128 << 10
@@ -24,6 +25,7 @@ const (
 	textCopies, valueCopies = 4, 2
 
 	roomPatience = 10 * time.Second
+	annex        = 256 << 20
 
 	// Prepared statements stay for as long as their clients like, so there is no waiting for them. A session may always keep ownKept bytes.
 	maxKept, ownKept = 256 << 20, 4 << 20
@@ -47,9 +49,9 @@ type memory struct {
 func newMemory() memory {
 	rooms := func(largest int64) room.Rooms {
 		return room.Rooms{
-			{UpTo: 2 << 20, Size: 48 << 20, Patience: roomPatience},
-			{UpTo: 16 << 20, Size: 80 << 20, Patience: roomPatience},
-			{Size: largest, Patience: roomPatience},
+			{UpTo: 2 << 20, Size: 48 << 20, Annex: annex / 2, Patience: roomPatience},
+			{UpTo: 16 << 20, Size: 80 << 20, Annex: annex, Patience: roomPatience},
+			{Size: largest, Annex: annex, Patience: roomPatience},
 		}
 	}
 	return memory{texts: rooms(128 << 20), values: rooms(384 << 20), kept: map[string]*keptText{}}

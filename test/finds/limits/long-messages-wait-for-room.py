@@ -1,5 +1,5 @@
 #!/usr/bin/python3
-"""A statement with a parameter of 110 MB waits for a row, and so keeps the router's room for such values. Others as long wait in their sockets.
+"""Two statements with parameters of 115 MB wait for a row, and so keep all the router's room for such values. Others as long wait in their sockets.
 
 They can be cancelled and time out, and their sessions go on. Shorter ones pass them. The row's holder gets 53200 for one, in place of a deadlock.
 Rows and COPY data as long take no room at all. A router used to read them all, and to copy each twice.
@@ -10,11 +10,11 @@ from concurrent.futures import ThreadPoolExecutor
 
 from memory import answer, cluster, connect, peak, router_pid, verdict
 
-SIZE = 110_000_000
+SIZE = 115_000_000
 VALUE, LENGTH = b"x" * SIZE, "SELECT length(%b::bytea)"
 
 with cluster("shared", nodes=1, routers=1) as c, ThreadPoolExecutor() as pool:
-    holder, blocked, other = (connect(c.routers()[0], prepare_threshold=None) for _ in range(3))
+    holder, other, *blocked = (connect(c.routers()[0], prepare_threshold=None) for _ in range(4))
     pid, got = router_pid(c), {}
     holder.execute("CREATE TABLE doc (id int PRIMARY KEY, size int); INSERT INTO doc VALUES (1, 0); CREATE TABLE line (body text)")
 
@@ -31,8 +31,12 @@ with cluster("shared", nodes=1, routers=1) as c, ThreadPoolExecutor() as pool:
     got["neither is held"] = peak(pid) - before < SIZE >> 20
 
     holder.execute("BEGIN; UPDATE doc SET size = 1")
-    update = pool.submit(answer, blocked, "UPDATE doc SET size = length(%b::bytea)", [VALUE])
-    while answer(other, "SELECT count(*) FROM pg_locks WHERE NOT granted") == [(0,)]:
+    updates = [pool.submit(answer, conn, "UPDATE doc SET size = length(%b::bytea)", [VALUE]) for conn in blocked]
+    deadline = time.monotonic() + 120
+    while answer(other, "SELECT count(*) FROM pg_stat_activity WHERE wait_event_type = 'Lock' AND query LIKE 'UPDATE doc%'") != [(2,)]:
+        if time.monotonic() > deadline:
+            holder.execute("ROLLBACK")
+            verdict(False, "the updates have not both reached the store")
         time.sleep(0.05)
 
     got["a shorter one passes"] = answer(other, LENGTH, [VALUE[:3_000_000]]) == [(3_000_000,)]
@@ -53,5 +57,5 @@ with cluster("shared", nodes=1, routers=1) as c, ThreadPoolExecutor() as pool:
     patient = pool.submit(answer, other, LENGTH, [VALUE])
     got["no deadlock"] = answer(holder, LENGTH, [VALUE]) == "ERROR 53200"
     holder.execute("ROLLBACK")
-    got["the rest succeed"] = [update.result(), patient.result(), answer(holder, "TABLE doc")] == ["UPDATE 1", [(SIZE,)], [(1, SIZE)]]
+    got["the rest succeed"] = [f.result() for f in [*updates, patient]] + [answer(holder, "TABLE doc")] == ["UPDATE 1", "UPDATE 1", [(SIZE,)], [(1, SIZE)]]
     verdict(all(got.values()), f"{got}")

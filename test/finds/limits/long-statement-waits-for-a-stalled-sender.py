@@ -2,7 +2,6 @@
 """A client stops after the first bytes of a query of 40 MB, as when it is paused or cut off. Every other client's query of over 4 MiB then waits for as
 long as that connection lasts, since a router gives room by the length that a message announces. CONTROL=1 sends none of that query.
 """
-# Expected to fail.
 import pathlib
 import struct
 import sys

@@ -2,7 +2,6 @@
 """Five inserts with a parameter of 8 MB wait for a lock on one team's table. Another client's insert of 2 MB, into another store's table that nobody
 has locked, then waits for as long as that lock lasts. In a transaction it gets 53200. PostgreSQL serves it at once. CONTROL=1 takes no lock.
 """
-# Expected to fail.
 import pathlib
 import sys
 import time

@@ -2,7 +2,6 @@
 """A router's only client runs an unnamed statement of 17 MiB, and prepares another before its Sync. It waits 10 s for the room that it holds itself, and
 gets 53200 on every try. So does one that binds six portals of 8 MB before it executes them. CONTROL=1 has a Sync, or an Execute, between them.
 """
-# Expected to fail.
 import pathlib
 import sys
 
