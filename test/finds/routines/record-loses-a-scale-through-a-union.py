@@ -1,7 +1,6 @@
 #!/usr/bin/python3
 """Code that spans stores selects a numeric(8,2) variable into a record through a UNION, or a function in FROM, and assigns to that field.
-The field loses its scale, so 3.3333333333333333 is stored for 3.33. Breaks W2 and T1. CONTROL=1 casts the variable to its own type in the query."""
-# Expected to fail.
+The field keeps the scale. CONTROL=1 casts the variable to its own type in the query."""
 from pair import pair
 from rig import CONTROL
 
@@ -20,6 +19,6 @@ END $$;""" for n, sql in enumerate(QUERIES))
 
 with pair(SCHEMA, s2="") as p:
     for n in range(len(QUERIES)):
-        p.compare(f"SELECT bill{n}()")
+        p.compare(f"SELECT bill{n}()", may_refuse=False)
     p.compare("SELECT n, amount::text FROM a_ledger ORDER BY n")
     p.finish()

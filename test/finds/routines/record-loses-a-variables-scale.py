@@ -1,6 +1,6 @@
 #!/usr/bin/python3
 """Code that spans stores selects a variable into a record, and assigns to that field. The field keeps the variable's scale or length.
-If it comes from another record's field, that is refused. CONTROL=1 casts the variable to its own type in the query."""
+So it does from another record's field, unless no table has filled that, which is refused. CONTROL=1 casts the variable to its own type in the query."""
 from pair import pair
 from rig import CONTROL, answer, connect
 
@@ -37,5 +37,7 @@ with pair(SCHEMA, s2="") as p:
     for sql in "SELECT shorten('ab')", "SELECT shorten('abcd')", "SELECT * FROM dues()":
         p.compare(sql, may_refuse=False)
     p.both(PASSED_ON)
+    p.compare("SELECT third()", may_refuse=False)
+    p.both(PASSED_ON.replace("CREATE", "CREATE OR REPLACE").replace("SELECT total INTO o FROM a_orders", "PERFORM FROM a_orders; SELECT 1::numeric(8,2) AS total INTO o"))
     p.judge("a field that is passed on", "ERROR 0A000", answer(connect(p.dsns[0]), "SELECT third()"))
     p.finish()

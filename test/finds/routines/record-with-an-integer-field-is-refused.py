@@ -1,7 +1,6 @@
 #!/usr/bin/python3
 """Code that spans stores loops over one record, uses its integer field in a subquery that fills another, and assigns to a field of that.
-No length or scale can be lost, and the last release served it. It now gets 0A000, in a cluster that is already split too. CONTROL=1 assigns to no field."""
-# Expected to fail.
+It is served. CONTROL=1 assigns to no field."""
 from pair import pair
 from rig import CONTROL
 
