@@ -3,11 +3,15 @@ package settings
 import (
 	"context"
 	"maps"
+	"slices"
 	"strconv"
 	"sync"
 	"time"
 
 	"cleave/internal/pg/sqlstate"
+	"cleave/internal/pg/wire"
+	"cleave/internal/router/state"
+	"cleave/internal/router/txn"
 	"cleave/internal/store/pool"
 )
 
@@ -62,6 +66,25 @@ func (k *Keeper) identifyRoles(values map[string]string) {
 		if name, ok := values[setting]; ok && name != "none" {
 			ids, _ := k.KnownRoles(name)
 			values[pool.RoleID+setting] = strconv.FormatUint(uint64(ids[name]), 10)
+		}
+	}
+}
+
+// renewRoleNames follows a commit that may have passed names to other roles, before or after the session took its own.
+func (k *Keeper) renewRoleNames(p *txn.Participant, values map[string]string) {
+	named := func(setting string) bool { return values[setting] != "" && values[setting] != "none" }
+	if !slices.ContainsFunc(RoleSettings, named) {
+		return
+	}
+	results, err := p.Conn().Exec(context.Background(), wire.Query{SQL: `SELECT SESSION_USER, CURRENT_USER`})
+	if err != nil {
+		k.Doomed = state.ErrSessionLost(p.Store)
+		return
+	}
+	k.Pools.Renames.Add(1)
+	for i, setting := range RoleSettings {
+		if named(setting) {
+			values[setting] = string(results[0].Rows[0][i])
 		}
 	}
 }

@@ -394,6 +394,9 @@ func (k *Keeper) KeepSettings(hangUp func() error) {
 	for _, p := range k.Tx.Participants() {
 		k.noteLasting(p, lasting[p], after)
 	}
+	if k.Tx.ChangedSchema && last != nil {
+		k.renewRoleNames(last, after)
+	}
 	k.identifyRoles(after)
 	before := k.Settings
 	if k.Settings = pool.AcceptedSettings(after); sources > 1 || sources == 1 && k.changed.Of(last).wiping && k.Settings.Key() != before.Key() { // no connection has all the changes

@@ -1,8 +1,7 @@
 #!/usr/bin/python3
 """One routed transaction swaps two roles' names, or drops a role and makes it again, and runs SET ROLE by that name. After its commit the session
-has the other role, with that one's rights, or is ended because its role "has been dropped". Breaks E1 and A3. CONTROL=1 commits ahead of SET ROLE.
+has the role that it took, also if it took that before the swap. CONTROL=1 commits ahead of SET ROLE.
 """
-# Expected to fail.
 import pathlib
 import sys
 
@@ -16,6 +15,7 @@ CHANGES = {
     "clerk": "ALTER ROLE clerk RENAME TO old_clerk; ALTER ROLE next_clerk RENAME TO clerk",
     "guest": "DROP ROLE guest; CREATE ROLE guest",
 }
+SWAP_BACK = "ALTER ROLE clerk RENAME TO next_clerk; ALTER ROLE old_clerk RENAME TO clerk"
 
 with cluster("shared,s1", nodes=1, routers=1) as c, plain() as reference:
     router = c.routers()[0]
@@ -27,4 +27,6 @@ with cluster("shared,s1", nodes=1, routers=1) as c, plain() as reference:
         last = ["COMMIT", f"SET ROLE {role}"] if CONTROL else [f"SET ROLE {role}", "COMMIT"]
         if differs(change, router, reference, [f"SET ROLE {role}", "RESET ROLE", "BEGIN", change, *last, "SELECT current_user", "TABLE wages"]):
             wrong.append(role)
+    if differs("taken first", router, reference, ["BEGIN", "SET ROLE clerk", "SET LOCAL ROLE NONE", SWAP_BACK, "COMMIT", "SELECT current_user", "TABLE wages"]):
+        wrong.append("taken first")
     verdict(not wrong, f"the roles whose sessions differ from one PostgreSQL's: {wrong}")

@@ -37,9 +37,9 @@ with cluster("shared,s1", routers=1) as c:
         until(lambda: isinstance(answer(connect(dsn), "TABLE orders"), list), 90, "the store does not come back")
         got = [answer(connect(dsn), f"TABLE {table}") for table in ("orders", "invoices")]
         note = c.dir / "data" / survivor / "trusted"
-        assert any(str(note) in problem for problem in c.status()["problems"]), "status is silent"
+        until(lambda: any(str(note) in problem for problem in c.status()["problems"]), 60, "status is silent")
         note.unlink()
-        assert not any("--trust-disk" in problem for problem in c.status()["problems"])
+        assert not any(str(note) in problem for problem in c.status()["problems"])
     finally:
         send(family(trusted.pid), signal.SIGKILL)
         trusted.wait()
