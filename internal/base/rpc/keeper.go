@@ -20,13 +20,19 @@ const witnessLapse = 2
 
 // Keeper returns the first coordinator of this format that runs, or nil if none does. If that is not settled, the caller is to ask again soon.
 func (c *Client) Keeper() (p *Peer, settled bool) {
+	confirmed := true // the loss of all those ahead
 	for i := range c.peers {
-		if p = c.peers[i].Load(); p != nil && !p.foreign.Load() {
+		switch p = c.peers[i].Load(); {
+		case p == nil:
+			witness, denied := c.witness(i)
+			if witness >= 0 || !denied && !c.unreachable[i].Load() {
+				return nil, false
+			}
+			confirmed = confirmed && denied
+		case p.foreign.Load():
+		case confirmed:
 			return p, true
-		} else if p != nil {
-			continue
-		}
-		if witness, denied := c.witness(i); witness >= 0 || !denied && !c.unreachable[i].Load() {
+		default: // it is late with its word on that
 			return nil, false
 		}
 	}

@@ -1,6 +1,7 @@
 package shape
 
 import (
+	"cmp"
 	"slices"
 
 	pg "github.com/pganalyze/pg_query_go/v6"
@@ -23,6 +24,10 @@ func Range(sql string, plan *analyze.Plan, cat *catalog.Catalog) (*catalog.Relat
 func (s *Statement) Condition() string {
 	tree, err := analyze.Statement{SQL: s.SQL}.Tree()
 	if err != nil || s.nested || s.Table.RowSecurity || s.Table.HasRules || len(analyze.Find[*pg.RangeVar](tree)) > 1 {
+		return ""
+	}
+	where := cmp.Or(tree.GetUpdateStmt().GetWhereClause(), tree.GetDeleteStmt().GetWhereClause(), tree.GetSelectStmt().GetWhereClause())
+	if analyze.Find[*pg.SQLValueFunction](where) != nil { // such as CURRENT_TIMESTAMP, which is its transaction's
 		return ""
 	}
 	_, sql := matching(tree, s.plan, s.catalog)

@@ -172,8 +172,14 @@ const preparedLimit = 45 * time.Second
 // But there is no deadlock while nobody waits for those locks, so it asks again.
 func (d *Deferral) awaitPlace(voters []*txn.Participant, stores []*store.Store, r *batch.Request, specs []*batch.Interned) (batch.Reply, error) {
 	limit := state.Soonest(d.Env.Timeouts.Lock, preparedLimit)
+	reached := slices.Clip(stores) // by its batch
+	for _, branch := range r.Deferred.Branches {
+		if at, err := d.Stores.Get(branch.At); err == nil {
+			reached = append(reached, at)
+		}
+	}
 	for start := time.Now(); ; r.Again = true {
-		reply, err := d.askQueue(stores, r, specs...)
+		reply, err := d.askQueue(reached, r, specs...)
 		if err != nil || reply.Verdict != queue.Impatient || len(voters) == 0 || r.Reader || time.Since(start) > limit ||
 			time.Since(start) > store.HoldLimit && slices.ContainsFunc(stores, isDown) || d.Tx.RequireNotEvicted() != nil || slices.ContainsFunc(voters, d.mayBlockOthers) {
 			return reply, err

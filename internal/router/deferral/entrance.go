@@ -50,9 +50,13 @@ func (d *Deferral) awaitEntrance(r *state.Request) error {
 	return d.Tx.Interruption()
 }
 
-// entranceLimit leaves a client that has a timeout half of that. It is 0 for none.
+// timeToRun is what an entrance leaves of a client's timeout. It would have waited as long for its row.
+const timeToRun = 300 * time.Millisecond
+
+// entranceLimit is 0 for none.
 func (d *Deferral) entranceLimit() time.Duration {
-	return state.Soonest(d.Env.Timeouts.Lock, d.Env.Timeouts.Statement) / 2
+	timeout := state.Soonest(d.Env.Timeouts.Lock, d.Env.Timeouts.Statement)
+	return max(timeout/2, timeout-timeToRun)
 }
 
 func (d *Deferral) awaitQuota(r *state.Request) {

@@ -17,6 +17,7 @@ import (
 	"cleave/internal/hot/shape"
 	"cleave/internal/pg/sqlstate"
 	"cleave/internal/pg/wire"
+	"cleave/internal/router/clock"
 	"cleave/internal/router/state"
 	"cleave/internal/router/txn"
 	"cleave/internal/sql/analyze"
@@ -303,7 +304,9 @@ func (d *Deferral) findsNoRow(u *hotUse, at *store.Store) bool {
 	if u.probed || u.LocksAllKeys() || d.held != nil || d.ordered() || d.mayHaveLocked(u.Table) || d.Tx.KeepsSnapshot() || !d.keeper.HasPlainSettings() {
 		return u.misses
 	}
-	u.probed = true
+	if u.probed = true; clock.MaySpellTime(d.running.Plan, &u.query) { // the look would have a later time
+		return false
+	}
 	sc, obstacle := d.script(u.template, at, "condition", func(sc *script) error { sc.condition = u.Condition(); return nil })
 	if obstacle != "" || sc.condition == "" {
 		return false

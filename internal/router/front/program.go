@@ -69,7 +69,12 @@ func (s *session) dispatch(r *state.Request) (string, error) {
 	if r.AfterTriggers != nil || r.BeforeTriggers != nil || r.State.Calls || r.Kind == analyze.Execute {
 		return s.dispatchTied(r)
 	}
-	return s.run(r, (*call).choose)
+	planned := r.Statement
+	tag, err := s.run(r, (*call).choose)
+	if err != nil {
+		err = s.unlessNowSpans(planned, err)
+	}
+	return tag, err
 }
 
 // resume has more send further rows of a statement that has begun earlier.

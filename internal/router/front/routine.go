@@ -70,7 +70,9 @@ func (s *session) dispatchTied(r *state.Request) (string, error) {
 	}
 	which := s.spans(r.Statement)
 	if !which.any() {
-		return s.runTogether(r)
+		planned := r.Statement
+		tag, err := s.runTogether(r)
+		return tag, s.unlessNowSpans(planned, err)
 	}
 	work, obstacle := s.routineFor(r, which)
 	if obstacle == nil {
@@ -85,6 +87,17 @@ func (s *session) dispatchTied(r *state.Request) (string, error) {
 		s.recordHindrance(r.Statement)
 	}
 	return tag, err
+}
+
+// unlessNowSpans takes the outcome of a statement whose code was all in one store. It may have waited while that changed, and is then no longer refused.
+func (s *session) unlessNowSpans(planned analyze.Statement, err error) error {
+	if sqlstate.Of(err) != sqlstate.Unsupported || s.Tx.Nesting > 0 {
+		return err
+	}
+	if latest, failure := s.AnalyzeAgain(planned); failure == nil && !s.spans(planned).any() && s.spans(latest).any() {
+		return errTriggersChanged
+	}
+	return err
 }
 
 func (s *session) preparedSpans(name string) bool {

@@ -1,5 +1,4 @@
 #!/usr/bin/python3
-# Expected to fail, by a race.
 """A sale ends while a holder's transaction is open, so its `ends > CURRENT_TIMESTAMP` is still true. It does not wait for an open order
 that has been shown an id, and that order gets 40001. On one PostgreSQL it waits, and both commit. Breaks H25. CONTROL=1 writes now().
 

@@ -1,5 +1,4 @@
 #!/usr/bin/python3
-# Expected to fail, by a race.
 """While updates wait in a hot row's line, their table gets a trigger that writes another store. Those that still wait get 0A000, which no client
 retries, although the same update works when it is sent again. On one PostgreSQL all succeed. CONTROL=1 has the trigger write the same store.
 

@@ -1,5 +1,5 @@
 #!/usr/bin/python3
-# Expected to fail, by a race.
+# Judges time.
 """Orders update a hot row in one store, and are then shown an id from another. The first coordinator is cut off from that other store alone.
 Every router and the second coordinator reach both, yet no order is placed while the cut lasts: each waits some 6 s for a 40001.
 

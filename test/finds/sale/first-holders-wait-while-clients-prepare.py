@@ -1,4 +1,5 @@
 #!/usr/bin/python3
+# Judges time.
 """At the cold start of a sale whose checkout locks its rows, each order is placed, although its clients share two threads and its rows are far behind.
 
 The control gives each client a thread.

@@ -1,5 +1,5 @@
 #!/usr/bin/python3
-# Expected to fail, by a race.
+# Judges time.
 """Forty checkouts stand in a line of 2.4 s for one row, each with a statement_timeout of 3 s. A flip of their orders does not go through,
 although none is a slow writer. CONTROL=1 sets no timeout.
 
