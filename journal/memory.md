@@ -46,6 +46,8 @@ One router on three busy cores, with its peak resident memory. The scripts' size
 | 100 orders that defer 15 MB | 299 | [It first ended the router.](bugs/deferred-writes-fill-the-router.md) |
 | 22 clients with most of these at once | 1,260 | |
 
-A small statement beside them took at most 0.7 s, on cores that were saturated.
+With the annex, the last row took 1,482 MiB, the 40 transactions 802, and the parameters 634, all under that limit.
+
+A small statement beside them took at most 1.7 s, on cores that were saturated.
 
 Still outside the budget: one notice or error of hundreds of megabytes, a long row that has an application's type in binary or that spanning code reads, and a feed's messages. One shape can keep 64 rewrites, and is charged for one.
