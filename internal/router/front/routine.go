@@ -55,10 +55,15 @@ func (s *session) settleTypes(p *portal) error {
 	if !slices.ContainsFunc(append([][]*catalog.Relation{ties.Function}, ties.Before...), func(tables []*catalog.Relation) bool { return s.apart(tables, true) }) {
 		return nil
 	}
-	if tree, err := st.Tree(); err != nil || len(analyze.Find[*pg.ParamRef](tree)) <= st.Params {
+	tree, err := st.Tree()
+	uses, numbers := analyze.Find[*pg.ParamRef](tree), map[int32]bool{}
+	for _, use := range uses {
+		numbers[use.Number] = true
+	}
+	if err != nil || len(numbers) == len(uses) {
 		return err
 	}
-	err := s.describeStatement(st)
+	err = s.describeStatement(st)
 	p.query.ParamOIDs = st.oids
 	return err
 }

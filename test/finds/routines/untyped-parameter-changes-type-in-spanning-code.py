@@ -27,5 +27,7 @@ with pair(SCHEMA, s2="") as p:
     for sql in STATEMENTS:
         messages = parse(sql, oids=[NUMERIC] if CONTROL else []) + bind([5]) + execute() + SYNC
         p.judge(sql, theirs.ask(messages), ours.ask(messages))
+    beside_unused = parse(STATEMENTS[0].replace("$1", "$2"), oids=[NUMERIC, 0]) + bind([0, 7]) + execute() + SYNC
+    p.judge("beside a parameter that is not used", theirs.ask(beside_unused), ours.ask(beside_unused))
     p.compare("SELECT product, price::text FROM a_offers ORDER BY 1")
     p.finish()
