@@ -55,12 +55,27 @@ Each full run since was from a fresh clone.
 | --- | --- | --- | --- |
 | 5c52aa01 | 31, partly beside other work | 4 | A write that had lost its cut got `40001` at once (inferred). An upgrade left a trigger's old condition, and [a control member was not ready](bugs/control-member-is-not-ready-beside-one-that-has-just-joined.md). [A slow store stalled](bugs/slow-store-stalls-at-a-segments-end.md). The README lacked new finds. |
 | 827ccf7d | 29 | 1 | [A woken router took stores for down](bugs/woken-router-takes-stores-for-down.md). |
+| 523df884 | 27 | 0 | |
+| 523df884, on the machine that decides | 28 | 1 | [amcheck's false alarm](#padded-keys) |
+| 70b79d76 | 33, beside other work | 2 | The recorded traffic lacked a commit's new text, and a unit test's fixture lacked a field. Both failed every time. |
 
 The six tests have not had ten runs each with time withheld, and the single failures in [unexplained](unexplained.md) were not traced further.
 
+## Padded keys
+
+`TestStoresOfDifferentMajorVersions` failed once with amcheck's "heap tuple lacks matching index tuple", after all its rows had compared equal. That table has a text key with `bpchar_ops`, and its writes add a blank to each key.
+
+We first ran those writes in a loop on one plain server, and they passed 40 times. The alarm takes three things: versions of one key that share an index entry, free room between them, and a new version there whose blanks differ.
+PostgreSQL then adds it to that entry, under the old spelling, while amcheck compares bytes. A vacuum at the right moment supplies the room. `experiments/limits/padded_keys_fail_amcheck.py` forces it on 15 and 18 with no cleave, and it passes with `deduplicate_items = off`.
+
+Both tests with such a key now give its index that option, and check rows and indexes as before. A second reader reproduced the alarm. That it was this run's cause is inferred from the message and the table, since its data is gone.
+By reading, `cleave verify` can report such an index of an application too, and `--repair` then builds it again.
+
 ## Repeated runs
 
-311 scripts and 13 Go tests ran 595 times in all, two at a time, on twelve cores that other work kept saturated. None failed.
+The 422 newest tests that judge no time ran once more on four full cores, and about 200 of them again after the changes to lines. One failed: `hot/cancel-is-lost-while-a-checkout-waits-to-begin` had hoped for a wait that those changes made rare. It now forces it.
+
+Earlier, 311 scripts and 13 Go tests ran 595 times in all, two at a time, on twelve cores that other work kept saturated. None failed.
 They were the newest tests, and the shorter scripts that sleep, signal or use threads. 170 of the runs were of the smallest crowd.
 Most ran once, so this rules out only frequent failures. Only one test that judges time was among them.
 

@@ -173,4 +173,39 @@ The host withheld the most from d156896f's second run each time. The later code 
 
 A last reading found that [a write which has lost its cut](order-of-commits.md#lone-writes-and-lists-of-keys) started over even if it had called `setval`. It now gets `40001`: `TestWriteThatLosesItsCutSetsItsSequenceOnce` ends its gate's backend, and fails three runs of three without the fix.
 It also found the tests of [a slow store](bugs/slow-store-stalls-at-a-segments-end.md) less strict: no script now fails for a needless failover at a segment's end.
-And `order-that-waits-for-a-connection-is-passed` and `checkouts-of-one-row-deadlock-over-a-key` force their steps well enough to do without the mark "by a race".
+
+## The tests of 523df884, and of the fixes at the limits
+
+Three testers had about 50 minutes on 523df884, and three more about 20 on the fixes that followed. All were models.
+
+| Part | Lost data | Wrong answers and holes | Errors, waits and outages | Caused by these fixes |
+| --- | --- | --- | --- | --- |
+| The core | 2 | 3 | 2 | 1 |
+| Clients | 0 | 6 | 5 | 0 |
+| The operator's tools | 0 | 2 | 4 | 0 |
+| The fixes to lines and the keeper | 0 | 0 | 4 | 2 |
+| The fixes to the router | 0 | 3 | 4 | 5 |
+| The fixes to moves and nodes | 0 | 0 | 3 | 3 |
+
+Both losses came of one bad sector in a node's log, which nobody had tried. No part had run dry, and the repairs of the last fourteen have had no tester.
+
+Five records of 89 faults, on PostgreSQL 15 to 18 and with five nodes and `--evict`, showed no new loss or wrong answer. Only one had some of these fixes. A later one of 33 faults, mostly of coordinators, kept all its rules.
+Its eight `40001` outside any fault, and three of its four stalls of over 2 s, are not traced. No record judged time, since its cores were full. External stores kept 19,000 orders through about 75 failovers, restarts and crashes.
+The archive was not tried on 18, nor monotonic clocks that drift.
+
+**Tests that are less strict,** by the second three's reading. Each demanded a refusal that [no longer exists](lines.md).
+
+| Test | Before | Now |
+| --- | --- | --- |
+| `sale/flip-gives-up-beside-overloaded-row`, and `-lasting-overload` | No statement over 2 s, and orders may be refused | None is refused, and none waits 2 s longer than the row's line, which takes 2.3 s |
+| `sale/first-holders-wait-while-clients-prepare` | Placed or refused within 2 s, and expected to fail | Every order is placed. They are no quicker, which the README says. |
+| `sale/steep-overload-is-refused-late`, and the pool's test of shedding | A refusal comes in time. | None comes. The bystanders' limits are the same. |
+
+**Leads with no script**
+
+- After 20 restarts, seeding stops giving way, and a migration waited over 20 s. `DETACH` and `ATTACH PARTITION` in one message at `SERIALIZABLE` once got `XX000`.
+- On 18, a table whose only column is virtual undoes its move. From 15 to 18, a generated `to_tsvector` stops a move until `verify --repair`, as the stemmers differ.
+- A spanning function's argument `ARRAY[0.1, 0::float4]` for `float8[]` gave another value. An update by a subquery beside a spanning `BEFORE` trigger gets `40001` half the time among six clients.
+- A flip did not pass in 40 s beside lockers that name their row by an unindexed column, or think 0.5 s before their lock. In the second case all checkouts waited meanwhile. Each ran once, on full cores.
+- By reading: a router that has gone through the second coordinator never goes back to the first directly. A ticket whose pool is held by waiters on PostgreSQL's locks can stall its row for 10 s.
+- `operator/confirmed-point-is-unreadable-if-its-stanza-is-encrypted` once got no point on 16.
