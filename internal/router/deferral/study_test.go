@@ -17,7 +17,7 @@ import (
 func TestAnUpdateIsStudiedWhileItsGroupHasNoKnownOwner(t *testing.T) {
 	stock := &catalog.Relation{Qualified: "public.stock", Group: 1}
 	u := &hotUse{template: &template{Statement: &shape.Statement{Kind: shape.Update, Table: stock}, habit: &hot.Habit{}}}
-	d := &Deferral{hot: &HotRows{}, Session: &state.Session{Tx: state.Transaction{Tx: &txn.Tx{View: &view.View{}}}}}
+	d := &Deferral{hot: &HotRows{heat: &hot.Heat{}}, Session: &state.Session{Tx: state.Transaction{Tx: &txn.Tx{View: &view.View{}}}}}
 	d.studyUpdate(u, false)
 	require.Same(t, u.habit, d.study.first)
 	require.Equal(t, []string{"public.stock"}, d.study.tables)
