@@ -58,6 +58,7 @@ Each full run since was from a fresh clone.
 | 523df884 | 27 | 0 | |
 | 523df884, on the machine that decides | 28 | 1 | [amcheck's false alarm](#padded-keys) |
 | 70b79d76 | 33, beside other work | 2 | The recorded traffic lacked a commit's new text, and a unit test's fixture lacked a field. Both failed every time. |
+| 11207c06 | 29 | 0 | |
 
 The six tests have not had ten runs each with time withheld, and the single failures in [unexplained](unexplained.md) were not traced further.
 

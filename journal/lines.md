@@ -27,6 +27,18 @@ One run each, on six cores of a busy machine, with 20,000 past orders and a whol
 The old code placed more because it refused the hottest row's orders, which let the others through. Once the pool had stopped shedding too, the second day failed nothing.
 
 At full size on 32 calm cores, three runs of the locking day at 700 a second failed nothing. They placed 375, 426 and 444 a second, so the p99 of 23-29 s is the load's own queue.
+With all the later fixes, at 11207c06, three more placed 395, 426 and 428, and three through 100 routers at 500 a second had a p99 of 1.8, 0.9 and 2.7 s. None failed a transaction.
+
+These ran in turn with 523df884, which still refused:
+
+| Day | 523df884 | 11207c06 |
+| --- | --- | --- |
+| Blind orders at 2,500 a second: p99, ms | 138, 141, 103 | 94, 161, 105 |
+| All seven schema additions at 750: failed orders | 9,923, 9,731, 8,162 | None |
+| Placed a second | 513, 516, 574 | 432, 363, 417 |
+| Product pages' p99, s | 6.6, 5.1, 3.8 | 27, 34, 28 |
+
+So waiting costs an overloaded sale about a quarter of its orders, and the pages that share its pool wait five times as long. The host withheld the most in the second pair.
 
 After 10 s at twice what the rows could serve, from 768 clients, the next 4 s at a low rate had a median of 15 ms and a p99 of 222, against 16 and 87 before. That is one run on the six cores.
 
